@@ -10,6 +10,8 @@
 
 **Test.** `Undo brings back the deleted shapes that a restore has not`.
 
+**The first fix caused a bug,** which a model tester found. Its new entry was an ordinary deletion, so one that arrived late hid the shape that a second restore had brought. The entry now names those shapes in a part that only its own page reads. Withdrawing it later would have failed if that page closed first. `what a deleter does about one restore hides nothing that the next brings back` shows it.
+
 **Cost.** One small edit by the deleter.
 
 **Still open.** Later words and changes in a shape that the restore does bring back are dropped with its kept copy. The page cannot tell them from what the version has, since a restore's copies have new ids. `Undo brings back the later words of a text that a restore has brought back` shows it.

@@ -17,6 +17,8 @@
 
 **Tests.** `a restore keeps what others write while the board is being kept as a version`, in Chromium, and `a_restore_deletes_nothing_that_came_after_the_board_was_kept`.
 
+**The first fix caused a bug,** which a model tester found. It also spared new entries of `erased` and `deletions`, so a deleter who only reopened the board meanwhile hid the restored shapes. The app now takes those out in the restore's own transaction. `a restore brings back a shape whose deleter reopens the board meanwhile` shows it.
+
 **Cost.** The restore reads one more version.
 
 **Still open.** Words that are typed in those seconds into a canvas text which the restore deletes go with that text, as they do when somebody deletes it.

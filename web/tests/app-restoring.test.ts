@@ -55,6 +55,23 @@ test('a restore keeps what others write while the board is being kept as a versi
   assert.deepEqual([notes, shapes.map(({ type }) => type)], ['13', ['ellipse']]);
 });
 
+test('a restore brings back a shape whose deleter reopens the board meanwhile', async () => {
+  const { ada, bo } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
+  await bo.seesShapes(['ellipse']);
+  await bo.page.mouse.click(900, 700);
+  await press(bo, 'Control+a', 'Delete');
+  await ada.seesShapes([]);
+  await bo.sees('Saved');
+  await goHome(bo);
+  ada.line.delayMs = 700;
+  await restore(ada);
+  await ada.sees(/^(Saving…|On this device only)$/);
+  await bo.page.getByText('Board', { exact: true }).click();
+  await hasRestored(ada);
+  ada.line.delayMs = 0;
+  assert.equal((await agree([ada, bo])).shapes.length, 1);
+});
+
 test('a restored image outlasts the late clean-up of its deleter', async () => {
   const { ada, bo, link } = await withVersionOf(async (ada) => {
     await pasteNoise(ada, [750, 400], 100);

@@ -298,7 +298,7 @@ test('a copy of an older edit by version 0.3 does not rank with a later one that
 /** What restoring a version with only the first text does to an erased board. */
 function restoreFirstText({ doc }: Member, words: string): void {
   doc.transact(() => {
-    doc.getArray('deletions').delete(0);
+    doc.getArray('deletions').delete(0, doc.getArray('deletions').length);
     doc.getMap('shapes').set('one', { type: 'text', originalText: '' });
     doc.getText('text/one').insert(0, words);
   });
@@ -319,6 +319,24 @@ test('Undo brings back the deleted shapes that a restore has not', () => {
   meet([ada, bo, cy]);
   assert.equal(cy.words('one'), 'ab');
   assertGone(cy, 'two');
+});
+
+test('what a deleter does about one restore hides nothing that the next brings back', () => {
+  for (const hasLeft of [false, true]) {
+    const [ada, bo] = newBoard();
+    bo.delete();
+    meet([ada, bo]);
+    ada.doc.getArray('deletions').delete(0);
+    bo.hear(ada);
+    restoreFirstText(ada, 'ab');
+    ada.hear(bo);
+    if (hasLeft) ada.store.eraseDeletedBy(['2']);
+    else meet([ada, bo]);
+    assert.equal(ada.words(), 'ab');
+    if (hasLeft) continue;
+    bo.undo();
+    assert.equal(bo.words(), 'ab');
+  }
 });
 
 const UNTRACED_COPIES = { todo: 'a known issue: nothing says which letters a restore has copied' };

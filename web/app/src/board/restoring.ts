@@ -2,7 +2,7 @@ import type { TessellateProvider, VersionId } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { type StoredImage, imagesIn } from '../whiteboard/images';
-import { filesOfShapes } from '../whiteboard/store';
+import { deleteWhere, filesOfShapes } from '../whiteboard/store';
 
 /** Keeps the board as it is, and then has it show the version. */
 export async function restore(provider: TessellateProvider, id: VersionId): Promise<void> {
@@ -13,10 +13,15 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
   const expectNoOutage = () => {
     if (wasCutOff) throw new Error('the connection was lost before the restore');
   };
+  const version = new Y.Doc();
+  const joinIn = ({ origin }: Y.Transaction) => {
+    if (origin === version) dropLaterDeletions(provider.doc, version);
+  };
   provider.on('synced', noteSync);
+  provider.doc.on('beforeTransaction', joinIn);
   try {
     // Nothing is kept for a version that cannot be had.
-    const version = await board.version(id);
+    Y.applyUpdate(version, await board.version(id));
     expectNoOutage();
     // A full board must be restorable too.
     const keptAs = await board.saveVersion('Before restoring').catch((error: unknown) => {
@@ -27,10 +32,22 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     });
     expectNoOutage();
     const images = storeDoomedImages(provider, version);
-    await provider.restoreVersion(id, null, keptAs);
+    await provider.restoreVersion(id, version, keptAs);
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
     provider.off('synced', noteSync);
+    provider.doc.off('beforeTransaction', joinIn);
+  }
+}
+
+/** The restore would spare the newest of these as work, and they would hide the shapes that it brings back. */
+function dropLaterDeletions(doc: Y.Doc, version: Y.Doc): void {
+  for (const name of ['deletions', 'erased']) {
+    const earlier = new Set(version.getArray(name).map((entry) => JSON.stringify(entry)));
+    deleteWhere(
+      doc.getArray(name),
+      doc.getArray(name).map((entry) => !earlier.has(JSON.stringify(entry))),
+    );
   }
 }
 
@@ -38,12 +55,7 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
  * The board lists a file that no shape has until its deleter has freed it, which may arrive after the restore. So
  * whoever brings back a shape of such a file stores that anew.
  */
-async function storeDoomedImages(
-  { board, doc }: TessellateProvider,
-  update: Uint8Array,
-): Promise<StoredImage[]> {
-  const version = new Y.Doc();
-  Y.applyUpdate(version, update);
+async function storeDoomedImages({ board, doc }: TessellateProvider, version: Y.Doc): Promise<StoredImage[]> {
   const [listed, used, wanted] = [imagesIn(doc), filesOfShapes(doc), filesOfShapes(version)];
   const doomed = [...imagesIn(version)].filter(
     ([file]) => wanted.has(file) && listed.has(file) && !used.has(file),

@@ -9,7 +9,8 @@ import { type Copied, noteCopies } from '../restored';
 import { keyForCopy, madeShapes, parseKey } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
-type Deletion = [deleter: string, ids: unknown[]];
+/** `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it. */
+type Deletion = [deleter: string, ids: unknown[], unrestored?: unknown];
 
 interface Kept {
   shape: string;
@@ -25,6 +26,8 @@ export class Deletions {
   private kept: Kept[] = [];
   /** This visit's entries that a restore has taken out, with the shapes that it has not brought back. */
   private unrestored: [entry: Y.ID, shapes: string[]][] = [];
+  /** Unrestored shapes that someone else has brought back after all. */
+  private readonly returned = new Set<unknown>();
   private readonly client = newCopyingClient();
 
   constructor(
@@ -67,8 +70,12 @@ export class Deletions {
   readonly heedRestore = (transaction: Y.Transaction): void => {
     const types: Map<unknown, unknown> = transaction.changed;
     if (types.has(this.erased)) this.erasedIds = undefined;
-    if (transaction.local || !types.has(this.entries)) return;
-    const [own, made] = [this.idsOf((deleter) => deleter === this.visit), madeShapes(this.doc)];
+    if (transaction.local || this.kept.length === 0) return;
+    const unrestored = types.has(this.doc.getMap('shapes')) ? this.ownUnrestored() : [];
+    if (!types.has(this.entries) && unrestored.length === 0) return;
+    const made: Map<unknown, unknown> = madeShapes(this.doc);
+    for (const shape of unrestored) if (made.has(shape)) this.returned.add(shape);
+    const own = this.ownIds();
     this.kept = this.kept.filter(({ shape }) => own.has(shape) || !made.has(shape));
     const left = new Set<unknown>(this.kept.map(({ shape }) => shape).filter((shape) => !own.has(shape)));
     for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
@@ -77,9 +84,10 @@ export class Deletions {
       if (parent !== this.entries) continue;
       for (const [at, entry] of (content.getContent() as unknown[]).entries()) {
         if (!isDeletion(entry) || entry[0] !== this.visit) continue;
-        const shapes = entry[1].filter(
+        const shapes = [...entry[1], ...unrestoredIn(entry)].filter(
           (shape): shape is string => left.has(shape) && !this.final().has(shape),
         );
+        for (const shape of shapes) this.returned.delete(shape);
         if (shapes.length > 0) this.unrestored.push([Y.createID(id.client, id.clock + at), shapes]);
       }
     }
@@ -88,7 +96,7 @@ export class Deletions {
   /** Takes out and puts back what the entries call for. */
   settle(): void {
     for (const [entry, shapes] of this.unrestored.splice(0)) this.replace(entry, shapes);
-    const [own, erased] = [this.idsOf((deleter) => deleter === this.visit), this.final()];
+    const [own, erased] = [this.ownIds(), this.final()];
     if (own.size + erased.size + this.kept.length === 0) return;
     const found = runsOf(this.doc, (shape) => own.has(shape) || erased.has(shape));
     const lost = found.filter(([shape]) => erased.has(shape));
@@ -122,7 +130,7 @@ export class Deletions {
     const { clientID, store } = this.doc;
     const redone = Y.createID(clientID, Y.getState(store, clientID));
     this.doc.transact(() => {
-      this.add(shapes);
+      this.entries.push([[this.visit, [], shapes] satisfies Deletion]);
       noteCopies(this.doc, [{ id, length: 1, redone, content: Y.getItem(store, redone).content }]);
     });
   }
@@ -145,6 +153,17 @@ export class Deletions {
 
   private final(): Set<unknown> {
     return (this.erasedIds ??= new Set(this.erased.toArray()));
+  }
+
+  /** The shapes that this visit keeps off the board. */
+  private ownIds(): Set<unknown> {
+    return new Set([...this.idsOf((deleter) => deleter === this.visit), ...this.ownUnrestored()]);
+  }
+
+  private ownUnrestored(): unknown[] {
+    const written = this.list().flatMap((entry) => (entry[0] === this.visit ? unrestoredIn(entry) : []));
+    const due = this.unrestored.flatMap(([, shapes]) => shapes);
+    return [...written, ...due].filter((shape) => !this.returned.has(shape));
   }
 
   private idsOf(isMeant: (deleter: string) => boolean): Set<unknown> {
@@ -184,6 +203,8 @@ const piecesOf = (content: Content): Content[] =>
   content instanceof Y.ContentString
     ? Array.from(content.str, (letter) => new Y.ContentString(letter))
     : [content];
+
+const unrestoredIn = ([, , shapes]: Deletion): unknown[] => (Array.isArray(shapes) ? shapes : []);
 
 const isDeletion = (value: unknown): value is Deletion =>
   Array.isArray(value) && typeof value[0] === 'string' && Array.isArray(value[1]);
