@@ -42,6 +42,8 @@ fn a_liar_cannot_choose_which_three_promises_its_own_device_acts_on() {
         let is_slow = is_news_slow.clone();
         world.tamper(move |packet| match seats(packet) {
             Some((0 | 1, 2..)) if is_slow.get() && is_about_phase_two(packet) => Fate::Drop,
+            // Three relays vote alone only once the others are silent.
+            Some((0 | 1, 3..)) if is_slow.get() && asks_for_assents(packet) => Fate::Drop,
             _ => Fate::Deliver,
         });
         world.commit(ann, group, Change::Rotate);
@@ -50,6 +52,19 @@ fn a_liar_cannot_choose_which_three_promises_its_own_device_acts_on() {
         is_news_slow.set(false);
         assert_both_commit(&mut world, [ann, bob], group);
     }
+}
+
+/// A known issue. They answer, so they are not silent, and they never ask for the value that they would assent to.
+#[test]
+#[should_panic(expected = "no progress")]
+fn a_change_commits_although_two_relays_get_everything_but_its_value() {
+    let (mut world, devices, group) = members_at(0, [0, 1]);
+    devices.into_iter().for_each(|device| (3..5).for_each(|seat| world.cut(device, relay(seat))));
+    world.tamper(|packet| match (seats(packet), &packet.message) {
+        (Some((_, 3..)), Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. }))) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(devices[0], group, Change::Rotate);
 }
 
 #[test]
@@ -109,6 +124,10 @@ fn is_about_phase_two(packet: &Packet) -> bool {
     let is_for_liar = packet.to.relay() == Some(relay(LIAR));
     matches!(message, Vote(_) | Holds { .. } | Epochs { .. })
         || matches!(message, Accept { .. }) && !is_for_liar
+}
+
+fn asks_for_assents(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Peer(PeerMessage::Epoch(EpochPeerMessage::AskAssents(_))))
 }
 
 fn time_change(world: &mut World, device: Dev, group: GroupId) -> std::time::Duration {
