@@ -13,4 +13,4 @@ A model tester of 6dba9c2 found it while testing the clients.
 **Cost.** A command whose edit is saved, but which cannot read the board in time, now exits with 3.
 
 Postponing every offline edit as a request would be one rule less. But each would then replace whatever others wrote in the days between, where an offline edit of any other client is concurrent with those.
-We later [accepted that for `set`](offline-set-loses-to-an-older-value.md).
+We later [tried that for `set`, and undid it](offline-set-loses-to-an-older-value.md).

@@ -1,4 +1,4 @@
-# An offline `board set` lost half the time to a value from before it
+# An offline `board set` loses half the time to a value from before it
 
 **Found by** a model tester of 230106d0, on the real programs.
 
@@ -6,9 +6,9 @@
 
 **Cause.** Only the command that made the edit checked whether it had lost, and one that exited with 3 left nothing for the next. We had [chosen that](client-unset-offline-exits-0.md), but the manual promised otherwise.
 
-**Fix.** Such a `set` is also stored as a contested edit, whose rivals are all unread values. The next command that syncs the board makes it again if it has lost to a value whose author had not seen it. No other command waits behind it.
-An `unset` is left as it was, since it would delete a value that its user never saw.
+**Still open.** We built [a fix](offline-set-loses-to-an-older-value.patch) and undid it. It stored such a `set` as a contested edit whose rivals were all unread values, and the next command that synced the board made it again if it had lost.
+We had assumed that this command would also be the one to save the edit. Any command sends the outbox, so the row could outlive the saving by days. It then [overwrote later values](saved-offline-set-overwrites-later-values.md) or [was called refused](saved-offline-set-is-called-refused.md). It also [hung a leave](leave-after-offline-set-never-ends.md). The first of those is worse than this bug, in which two concurrent edits merge as Yjs merges them.
 
-**Test.** `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read`, in `crates/tessellate/tests/end_to_end/unsent_edits.rs`.
+**What a fix needs.** A later value follows the winner, so the key's values do not show whether its author had the edit that lost. The rivals would have to be fixed when the edit is saved, perhaps by their places in the relays' logs. We have not tried that.
 
-**Cost.** Values have no dates. So the edit now always replaces one that another member wrote while it waited, where that happened half the time.
+**Test.** `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read`, in `crates/tessellate/tests/end_to_end/unsent_edits.rs`, is expected to fail. The older values have the highest client id, so they win in every run.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::{Contest, MapKey, Postponed};
+use tessellate_device::{MapKey, Postponed};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Board, BoardId, Client, Error, Result};
@@ -40,12 +40,6 @@ impl Board {
             }
             made => made.map(|()| None),
         }
-    }
-
-    pub fn contest_with_unread(&self, key: MapKey, update: &[u8]) -> Result<Option<Contest>> {
-        self.shared().read(|state| {
-            Ok(state.device.board_state(self.id()).and_then(|it| it.contest_with_unread(key, update)))
-        })
     }
 
     pub fn supersede_postponed(&self, key: MapKey) -> Result<()> {

@@ -33,7 +33,7 @@ pub enum KeyOutcome {
 pub struct Contest {
     /// `None` if the edit had yet to be made.
     own: Option<Value>,
-    /// The key's values that depend on the undecided edits. With none, every value that is unread is a rival.
+    /// The key's values that depend on the undecided edits.
     rivals: Vec<Ids>,
     /// The last of them.
     winner: Value,
@@ -50,12 +50,6 @@ struct Value {
 struct Values {
     ids: IdSet,
     last: Option<Value>,
-}
-
-impl Contest {
-    pub fn is_with_unread(&self) -> bool {
-        self.rivals.is_empty()
-    }
 }
 
 impl BoardState {
@@ -80,18 +74,11 @@ impl BoardState {
         })
     }
 
-    /// For an own update that has just been made, on a board that could not be read.
-    pub fn contest_with_unread(&self, key: MapKey, own: &[u8]) -> Option<Contest> {
-        let own = self.values_of(key, &[]).edited_by(&Union::of([own]).ok()?)?;
-        Some(Contest { own: Some(own), rivals: Vec::new(), winner: own })
-    }
-
     /// Whether one of the rivals has won, and nobody has replaced or deleted it, or replaced the own edit.
     pub fn has_lost(&self, key: MapKey, contest: &Contest) -> bool {
         self.values_of(key, &[]).last.is_some_and(|last| {
-            let is_rival = contest.rivals.iter().any(|ids| ids.overlaps(&last.id.into()));
-            let is_unread = contest.is_with_unread() && last.id != contest.winner.id;
-            (is_unread || is_rival && (!last.is_deleted || last == contest.winner))
+            contest.rivals.iter().any(|ids| ids.overlaps(&last.id.into()))
+                && (!last.is_deleted || last == contest.winner)
                 && !contest.own.is_some_and(|own| self.is_followed(own, &[]))
         })
     }

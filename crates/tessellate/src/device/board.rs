@@ -211,39 +211,28 @@ async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow::Re
         }
         (made, is_synced) = (make(&board, &edit)?.0, true);
     }
-    if is_synced {
-        return confirm_saved(session, &board, made).await;
-    }
-    let unread = board.contest_with_unread(edit.map_key(), &update)?.filter(|_| edit.value.is_some());
-    let (contest, error) = match outrank_unread(session, &board, &edit, made, &update).await {
-        Ok(KeyOutcome::Contested(contest)) => {
-            let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
-            (Some(contest), NotConfirmed(cause.into()).into())
-        }
-        // A later command finds out whether it has lost.
-        Err(error) if error.is::<NotConfirmed>() && unread.is_some() => (unread, error),
-        outcome => return outcome.map(drop),
-    };
-    self::postpone(session, board_id, edit, contest).and(Err(error))
+    confirm_saved(session, &board, made).await?;
+    if is_synced { Ok(()) } else { outrank_unread(session, &board, edit, &update).await }
 }
 
 /// A saved edit need not have replaced a value that was unread, and the relays that have just saved it may hold one.
 async fn outrank_unread(
     session: &Session,
     board: &Board,
-    edit: &KeyEdit,
-    made: Option<EditId>,
+    edit: KeyEdit,
     update: &[u8],
-) -> anyhow::Result<KeyOutcome> {
-    confirm_saved(session, board, made).await?;
+) -> anyhow::Result<()> {
     session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
-    let mut outcome = session.confirm(outcome_of(board, edit, update)).await.map_err(as_unconfirmed)?;
+    let mut outcome = session.confirm(outcome_of(board, &edit, update)).await.map_err(as_unconfirmed)?;
     if outcome == KeyOutcome::Lost {
-        let (made, update) = make(board, edit)?;
+        let (made, update) = make(board, &edit)?;
         confirm_saved(session, board, made).await?;
-        outcome = session.confirm(outcome_of(board, edit, &update)).await.map_err(as_unconfirmed)?;
+        outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
     }
-    Ok(outcome)
+    let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
+    postpone(session, board.id(), edit, Some(contest))?;
+    let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
+    Err(NotConfirmed(cause.into()).into())
 }
 
 async fn recover(session: &Session, board_id: BoardId) -> anyhow::Result<()> {

@@ -1,32 +1,129 @@
 //! What becomes of edits that the command line made with no relay in reach.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tessellate_sdk::document_of;
-use tessellate_sdk::yrs::{Map, ReadTxn, Transact};
+use tessellate_sdk::yrs::{Doc, Map, ReadTxn, Transact};
 
-use crate::harness::{Home, Relays};
+use crate::harness::{Home, Relays, eventually};
 
 fn set_offline(home: &Home, group: &str, key: &str, value: &str) {
     home.run(&["board", "set", group, key, value, "--timeout", "0.2"]).expect(3);
 }
 
-/// Left to Yjs, each key has an even chance.
+const KEYS: [&str; 2] = ["0", "1"];
+
+/// Bob replaces values of Alice's that he has not read. Yjs lets hers win, since they have the highest client id.
+fn set_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
+    bob.board(group);
+    let older = Doc::with_client_id(u32::MAX.into());
+    let (map, mut change) = (older.get_or_insert_map("board"), older.transact_mut());
+    KEYS.iter().for_each(|key| _ = map.insert(&mut change, *key, "old"));
+    let file = relays.path("older").display().to_string();
+    std::fs::write(&file, change.encode_update_v1()).unwrap();
+    alice.ok(&["board", "import", group, &file]);
+    relays.kill(0..5);
+    KEYS.iter().for_each(|key| set_offline(bob, group, key, "new"));
+    set_offline(bob, group, "last", "new");
+    relays.restart(0..5);
+}
+
+/// Has relays save those edits by a command on another group, which does not sync their board.
+fn save_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
+    let other = bob.group_with(&[]);
+    set_unread_keys(relays, [alice, bob], group);
+    eventually(|| {
+        bob.set(&other, "key", "value");
+        alice.board(group)["last"] == "new"
+    });
+}
+
 #[test]
+#[should_panic(expected = "an older value has won")]
 fn an_offline_edit_replaces_an_older_value_that_its_device_had_not_read() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    bob.board(&group);
-    let keys = Vec::from_iter((0..8).map(|key| key.to_string()));
-    keys.iter().for_each(|key| alice.set(&group, key, "old"));
-    relays.kill(0..5);
-    keys.iter().for_each(|key| set_offline(&bob, &group, key, "new"));
-    relays.restart(0..5);
+    set_unread_keys(&mut relays, [&alice, &bob], &group);
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group), Value::from_iter(keys.iter().map(|key| (key, "new"))));
+    let board = alice.board(&group);
+    assert!(KEYS.iter().all(|key| board[key] == "new"), "an older value has won");
     alice.set(&group, "0", "later");
     bob.ok(&["sync"]);
     assert_eq!(alice.board(&group)["0"], "later");
+}
+
+#[test]
+fn a_saved_offline_edit_is_not_repeated_over_later_ones() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    save_unread_keys(&mut relays, [&alice, &bob], &group);
+    alice.set(&group, KEYS[0], "later");
+    alice.ok(&["board", "unset", &group, KEYS[1]]);
+    let expected = alice.board(&group);
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group), expected);
+}
+
+#[test]
+fn a_saved_offline_edit_is_not_called_refused_after_a_demotion() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    save_unread_keys(&mut relays, [&alice, &bob], &group);
+    alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
+    bob.ok(&["sync"]);
+}
+
+#[test]
+fn a_leave_follows_an_offline_edit() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    relays.kill(0..5);
+    set_offline(&bob, &group, "key", "new");
+    bob.run(&["group", "leave", &group, "--timeout", "0.2"]).expect(3);
+    relays.restart(0..5);
+    await_leave(&alice, &bob, &group);
+    assert_eq!(alice.board(&group), json!({ "key": "new" }));
+}
+
+/// Two relays let Bob ask for a change, but cannot show whether his postponed edit has anything to delete.
+fn ask_behind_postponed_edit(relays: &mut Relays, bob: &Home, group: &str, change: &[&str]) {
+    bob.board(group);
+    relays.wait_until_repaired();
+    relays.kill(2..5);
+    let request = json!([{ "group": group, "edit": { "unset": { "key": change[1] } } }]);
+    std::fs::write(bob.path.join("postponed.json"), request.to_string()).unwrap();
+    bob.run(&[change, &["--timeout", "6"]].concat()).expect(3);
+    relays.restart(2..5);
+}
+
+#[test]
+fn a_postponed_edit_does_not_hang_a_later_change() {
+    let mut relays = Relays::start();
+    let (alice, bob, carol) = (relays.user("alice"), relays.user("bob"), relays.user("carol"));
+    let group = alice.group_with(&[&bob]);
+    alice.ok(&["group", "role", &group, &bob.user, "admin"]);
+    for change in [&["group", "add", &group, &carol.user][..], &["invite", "create", &group]] {
+        // The deleted value makes the change wait for a snapshot.
+        ["deleted", "kept"].iter().for_each(|value| bob.set(&group, "key", value));
+        ask_behind_postponed_edit(&mut relays, &bob, &group, change);
+        bob.ok(&["sync"]);
+    }
+    assert_eq!(carol.board(&group), json!({ "key": "kept" }));
+    ask_behind_postponed_edit(&mut relays, &bob, &group, &["group", "leave", &group]);
+    await_leave(&alice, &bob, &group);
+}
+
+/// Bob's `sync` cannot succeed until Alice has committed his request.
+fn await_leave(alice: &Home, bob: &Home, group: &str) {
+    eventually(|| {
+        bob.run(&["sync", "--timeout", "2"]);
+        !alice.ok(&["group", "status", group]).contains(&bob.user)
+    });
+    bob.ok(&["sync"]);
 }
 
 #[test]

@@ -10,8 +10,7 @@ use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tessellate_sdk::{
-    Board, BoardId, Client, Code, Connectivity, Contest, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending,
-    Status,
+    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -223,7 +222,7 @@ impl Session {
                 true => self.halfway(),
                 false => Instant::now(),
             };
-        let mut sync = self.wait_until(sync_by, board.sync().map(Ok)).await?;
+        let mut sync = self.wait_until(sync_by, self.sync_ahead_of_changes(&board).map(Ok)).await?;
         if sync.is_none() {
             if needs_majority {
                 return Ok(false);
@@ -237,6 +236,21 @@ impl Session {
             output::note(format!("note: an earlier edit was refused: {cause}"));
         }
         Ok(true)
+    }
+
+    /// [`Board::sync`] also waits for the device's changes to the group, and a leave waits for postponed edits.
+    async fn sync_ahead_of_changes(&self, board: &Board) -> Result<(), Error> {
+        let group = Some(board.id().group);
+        let has_change = || {
+            self.client.changes().map(|all| all.iter().any(|it| it.group == group && it.outcome.is_none()))
+        };
+        let read = async {
+            while !(board.status()?.is_synced && has_change()?) {
+                sleep(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        tokio::select! { biased; synced = board.sync() => synced, read = read => read }
     }
 
     fn open_board(&self, id: BoardId) -> Result<Board, Error> {
@@ -265,19 +279,7 @@ impl Session {
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
         for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group.id()) {
-            // Those are in the outbox already, so nothing has to wait behind them.
-            if self
-                .client
-                .postponed(id)?
-                .iter()
-                .all(|it| it.contest.as_ref().is_some_and(Contest::is_with_unread))
-            {
-                let board = self.client.open_board(id)?;
-                self.wait_until(self.halfway(), self.read(&board).map(Ok)).await?;
-                if board.status()?.is_synced {
-                    self.send_postponed(id, true).await?;
-                }
-            } else if !self.send_postponed(id, false).await? {
+            if !self.send_postponed(id, false).await? {
                 return Ok(false);
             }
         }
