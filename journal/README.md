@@ -219,7 +219,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 ## Bugs
 
 Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers.
-Those marked as open or partly open are among the [known issues](../docs/known-issues.md).
+Those marked as open or partly open are among the [known issues](../README.md#known-issues).
 
 [What the fixes cost an edit](what-the-fixes-cost.md) has the timing of them all together. [Another page](known-bugs-of-0.4.0.md) says what became of each bug that was known at 0.4.0.
 

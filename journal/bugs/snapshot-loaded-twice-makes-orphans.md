@@ -11,6 +11,6 @@ In two traced runs, 15 of the 19 times that a writer gave up waiting for witness
 
 **Fix.** A snapshot whose stream is past a record's last edit has that record, whatever its `sequence` has become.
 
-**Still open.** The other four were a removed writer's records, which stay orphans although a snapshot covers them. The [known issues](../../docs/known-issues.md#stalls) list that.
+**Fixed later.** The other four were a removed writer's records, which stayed orphans although a snapshot covered them. Commit 15591468 mended that.
 
 **Test.** `a_snapshot_that_is_loaded_twice_is_not_taken_to_lack_its_own_edits`
