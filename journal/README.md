@@ -25,6 +25,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A board that was open but not live](a-lost-subscription.md)
 - [Finding what a relay has missed](repair-feed.md)
 - [A relay that returns to find its log trimmed away](trimmed-past-a-signer.md)
+- [One ledger of work that is not yet safe](ledger-of-unsafe-work.md)
 
 ## Boards and snapshots
 
@@ -55,6 +56,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Large edits as fragments](fragments.md)
 - [Room in a full group, without promises](room-without-promises.md)
 - [Versions](versions.md)
+- [A status that is true now](a-status-that-is-true-now.md)
+- [Presenting a snapshot, so that secrecy fails closed](presenting-snapshots.md)
+- [What a version holds, and what ends it](what-a-version-holds.md)
 
 ## Consensus
 
@@ -68,6 +72,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A change ends once, and the roster says how](wishes-and-outcomes.md)
 - [Where a burst's seconds went](bursts.md)
 - [Version 4 of the group rules](rules-version-4.md)
+- [Version 5 of the group rules](rules-version-5.md)
 
 ## Keys, devices and removal
 
@@ -93,6 +98,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Reviewing removal](reviewing-removal.md)
 - [Reviewing the tests that were changed](reviewing-changed-tests.md)
 - [Why an old group cannot be rid of short blob ids](short-blob-ids-in-old-groups.md)
+- [Outcomes that are true](true-outcomes.md)
 
 ## Failures
 
@@ -108,6 +114,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Taking dormant groups to a new relay](dormant-groups.md)
 - [Send once](send-once.md)
 - [Less work in a failover, and two neighbours to share it](spreading-a-failover.md)
+- [Owners recover by themselves](owners-recover-by-themselves.md)
+- [The stalls that were known at 0.6.0](stalls-of-0.6.md)
 
 ## Failures, before the chooser and flow control
 
@@ -135,6 +143,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Attachments in object storage](object-storage.md)
 - [A nearly full disk](nearly-full-disks.md)
 - [Changing the token key, and limiting a token](limits-on-tokens.md)
+- [Gathering the votes of shards that move too fast](gathering-votes.md)
+- [Health comes from what a node can do](health-from-what-a-node-can-do.md)
 
 ## Cost and latency
 
@@ -181,6 +191,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [One set of codes, and a diagnosis in the core](codes-and-diagnosis.md)
 - [A first look at a roster](reading-a-roster.md)
 - [Attachments stream](streaming-attachments.md)
+- [Restoring inside editors, and twice at once](restoring-inside-editors.md)
 
 ## Testing
 
@@ -203,6 +214,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The last checks of release 0.6.0](checks-of-0.6.md)
 - [Why the drill and the mixed releases failed](drill-and-mixed-releases-on-0.6.md)
 - [The checks after the last fixes of 0.6.0](checks-after-the-last-fixes-of-0.6.md)
+- [The testers of 0.7](testers-of-0.7.md)
 
 ## Trials with their code
 
@@ -236,7 +248,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A backup that was copied over a killed device's folder was ruined](bugs/backup-over-a-killed-home.md)
 - [A lock that is sent late throws out a recovered device](bugs/late-lock-throws-out-recovered-device.md)
 - [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
-- [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
+- **Partly open:** [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
 - [A tab that was frozen in the middle of a write kept the others out of the store](bugs/browser-frozen-tab-blocks-takeover.md)
 - [A recovery stalled when the tab that began it closed](bugs/browser-recovery-after-takeover.md)
@@ -278,10 +290,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`whenSaved()` resolved at once inside a Yjs observer](bugs/client-whensaved-in-observer.md)
 - [A cleared board stayed in the device's files](bugs/cleared-board-stays-on-disk.md)
 - [An edit in a reloaded subdocument was called saved, and was lost or garbled](bugs/reloaded-subdocument-loses-edit.md)
-- [A tab could not store its edits once the app's server was gone](bugs/second-tab-cannot-take-over.md)
+- **Partly open:** [A tab could not store its edits once the app's server was gone](bugs/second-tab-cannot-take-over.md)
 - [The package took senseless arguments, and a closed client kept things](bugs/senseless-arguments-and-closed-clients.md)
-- [Clearing a board filled the disk, and the device no longer opened](bugs/shredding-fills-the-disk.md)
-- [Two new checks turned down what 0.5.0 allowed](bugs/checks-that-refused-too-much.md)
+- **Partly open:** [Clearing a board filled the disk, and the device no longer opened](bugs/shredding-fills-the-disk.md)
+- **Partly open:** [Two new checks turned down what 0.5.0 allowed](bugs/checks-that-refused-too-much.md)
 - [The browser's test of claims failed in one run of five](bugs/claims-test-met-the-claimant.md)
 - [A device dialled without a pause when four relays refused it](bugs/dial-loop-with-one-relay.md)
 - [An edit just after a visit was never unread](bugs/edit-after-a-visit-is-never-unread.md)
@@ -293,9 +305,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Two stories opened a board's past to newcomers](bugs/two-stories-open-the-past.md)
 - [The package did not start from esbuild's bundle, or from another origin](bugs/worker-not-found.md)
 - [A rebuild hides a removed writer's saved edits](bugs/rebuild-hides-saved-edits.md)
-- [A made-up graft hid a saved edit](bugs/made-up-graft-hides-a-saved-edit.md)
+- **Partly open:** [A made-up graft hid a saved edit](bugs/made-up-graft-hides-a-saved-edit.md)
 - [A relay signed for a skipped intent in an outline](bugs/receipt-for-an-outline-across-a-cut.md)
-- [A path with long slots passes for a narrow line (open)](bugs/slotted-path-passes-for-narrow.md)
+- **Open:** [A path with long slots passes for a narrow line](bugs/slotted-path-passes-for-narrow.md)
 - [Two new requests had no bounds](bugs/unbounded-prompts-and-fenced-pages.md)
 - [Two calls on one device restored a version twice](bugs/double-click-restores-twice.md)
 - [A large edit that was both finished and abandoned split members](bugs/finished-and-abandoned.md)
@@ -306,10 +318,31 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An erasure came ahead of the automatic version](bugs/version-missed-while-the-date-is-unknown.md)
 - [A newcomer read deleted content if the only other writer was removed during the add](bugs/a-proposal-outlives-its-confirmer.md)
 - [A discarded edit is published](bugs/discarded-edit-is-published.md)
+- [`group clear` left a postponed edit in the store, and a later add published it](bugs/clear-leaves-postponed-edit.md)
+- [`board import` exited with 0 for content that no running relay had](bugs/import-exits-0-for-unsaved-content.md)
+- **Partly open:** [A board of over a billion bytes stopped every native member's client](bugs/large-board-stops-every-device.md)
+- [`leave()` went ahead although a disconnected provider held edits](bugs/leave-overtakes-disconnected-edits.md)
+- [`leave()` overtook a file that was being added](bugs/leave-overtakes-streamed-attachment.md)
+- [A paste that release 0.5 had queued was called saved, and no member could read it](bugs/old-paste-lost-in-new-group.md)
+- [An editor's first edits were refused for a role that it no longer had](bugs/old-welcome-refuses-early-edits.md)
+- [On a closed further board, a refused attachment did not go out when its author could write again](bugs/refused-attachment-stays-on-further-board.md)
+- [A refused title could not be exported or sent again](bugs/refused-title-cannot-be-had-back.md)
+- [A refused upload stranded the snapshot that would have made room](bugs/refused-upload-strands-the-snapshot-that-makes-room.md)
+- [`board restore` and `board unset` exited with 0 for an edit that no running relay had](bugs/restore-and-unset-exit-0-unsaved.md)
+- [After a restart, an edit was called saved while no relay in use had what it built on](bugs/saved-before-its-premise.md)
+- [In the SDK an undo erased a colleague's edit](bugs/sdk-undo-erases-a-colleagues-edit.md)
+- [In the SDK an undo inside a closure was never sent](bugs/sdk-undo-inside-a-closure-is-never-sent.md)
+- [An upload's `Pending` never ended if another member removed the attachment](bugs/sdk-upload-pending-never-ends.md)
+- [`signOut()` erased the device while another tab held edits that could not be sent](bugs/signout-ignores-other-tabs-subdocument.md)
+- [`sync` exited with 0 while an attachment was only on the device](bugs/sync-exits-0-with-attachment-unsaved.md)
+- [Typists uploaded each other's paste again every few seconds](bugs/typists-republish-a-paste-without-end.md)
+- [After a restart, a provider said `saved` while a subdocument's edit had reached no relay](bugs/unsent-subdocument-called-saved.md)
+- [After a restart, edits that only waited for a seat were called refused](bugs/waiting-edit-called-refused.md)
+- [After long work beside two relays, a device took many seconds to start](bugs/work-beside-two-relays-grows-quadratically.md)
 
 ### The command line
 
-- [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md) (open)
+- [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)
 - [An export that ran out of room destroyed the earlier one](bugs/failed-export-destroys-earlier.md)
 - [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
@@ -332,15 +365,23 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
 - [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
 - [`board versions` called an automatic version "null"](bugs/automatic-version-named-null.md)
+- [`changes` listed a committed change as waiting](bugs/changes-lists-a-committed-change-as-waiting.md)
+- [The command line called an answer complete while a claim stood](bugs/claim-exits-with-0.md)
+- [An expired token made `sync` exit with 1](bugs/expired-token-makes-sync-exit-1.md)
+- [A leave after an offline `board set` never ended](bugs/leave-after-offline-set-never-ends.md)
+- **Open:** [An offline `board set` loses half the time to a value from before it](bugs/offline-set-loses-to-an-older-value.md)
+- [A saved offline `board set` was called refused](bugs/saved-offline-set-is-called-refused.md)
+- [A saved offline `board set` was repeated over later values](bugs/saved-offline-set-overwrites-later-values.md)
+- [Three operators' blocks shut a user out](bugs/three-blocks-shut-a-user-out.md)
 
 ### Boards, snapshots and syncing
 
 - [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md)
 - [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
-- [Some updates left items in different orders](bugs/crafted-orders.md)
+- **Partly open:** [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
 - [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md)
-- [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
+- **Partly open:** [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
 - [A synced board lacked an edit behind a blob that two missing relays held](bugs/majority-edit-behind-scarce-blob.md)
 - [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
@@ -354,7 +395,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [With two relays, each start of a device stored others' edits again](bugs/record-closed-board-stored-again.md)
 - [Reading a board with large edits wrote the square of its size](bugs/record-large-edits-quadratic-read.md)
 - [No board synced while two relays each had one node down](bugs/record-no-sync-two-nodes-down.md)
-- [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
+- **Partly open:** [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
 - [A viewer forgot that it held what restored relays had lost](bugs/fixboards-viewer-forgets-restore.md)
 - **Partly open:** [An editor could swap a snapshot after it was checked](bugs/merge-snapshot-swapped-after-check.md)
 - **Partly open:** [Fourteen bytes made `board show` run for ever](bugs/merge-k22-text-in-array-hangs.md)
@@ -372,7 +413,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Two healthy relays could not serve a trimmed board](bugs/data-two-relays-one-missed-trim.md)
 - [With one relay, a newcomer could not open a board that had a new snapshot](bugs/newer-snapshot-lacks-endorsements.md)
 - [Text that was deleted before a board was shared reached its guests](bugs/deleted-text-reaches-later-guest.md)
-- [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
+- **Partly open:** [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
 - [A sync ended at once, though two witnesses named a saved edit](bugs/sync-ignores-two-witnesses.md)
 - [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
 - [A device gave two logs one name, and panicked](bugs/log-renamed-onto-a-retired-one.md)
@@ -382,19 +423,19 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Retired logs were news on a closed board](bugs/retired-logs-are-news.md)
 - [A new round could start from the wrong snapshot, or not at all](bugs/round-starts-from-wrong-snapshot.md)
 - [Undoing a snapshot did not save an attachment that it had wrongly released](bugs/undo-erases-live-attachment.md)
-- **Open:** [Content that no edit has deleted reaches later guests](bugs/hidden-content-reaches-later-guest.md)
-- [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
-- **Open:** [A used link code ends an add's wait for its renewal](bugs/used-link-code-ends-a-renewal-wait.md)
-- **Open:** [A snapshot that has raced a renewal gives a newcomer deleted text](bugs/racing-snapshot-holds-deleted-text.md)
-- **Open:** [A value that is set during a rebuild does not replace the device's own earlier one](bugs/overwrite-during-a-rebuild.md)
-- **Open:** [A device that loses a board's footing keeps a wrong snapshot](bugs/lost-footing-keeps-a-wrong-snapshot.md)
-- **Open:** [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
-- [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
+- [Content that no edit has deleted reaches later guests](bugs/hidden-content-reaches-later-guest.md)
+- **Partly open:** [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
+- [A used link code ends an add's wait for its renewal](bugs/used-link-code-ends-a-renewal-wait.md)
+- [A snapshot that has raced a renewal gives a newcomer deleted text](bugs/racing-snapshot-holds-deleted-text.md)
+- [A value that is set during a rebuild does not replace the device's own earlier one](bugs/overwrite-during-a-rebuild.md)
+- [A device that loses a board's footing keeps a wrong snapshot](bugs/lost-footing-keeps-a-wrong-snapshot.md)
+- [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
+- **Partly open:** [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
 - [A closed board's news waited for the end of a snapshot's check](bugs/news-waits-for-a-snapshot-check.md)
 - [Two writers computed different snapshots after a relay changed its key](bugs/folds-differ-after-a-key-change.md)
 - [An heir freed the snapshot that its retained records start from](bugs/heir-frees-its-starting-snapshot.md)
 - [A hire read deleted text in a space with a few dozen boards](bugs/hire-outruns-a-spaces-renewals.md)
-- [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
+- **Partly open:** [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
 - [A rebuild that skipped the snapshot left members with different boards](bugs/rebuild-skips-the-snapshot.md)
 - [A sync overlooks one witness's head under a trim](bugs/sync-overlooks-a-claim-under-a-trim.md)
 - [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
@@ -408,11 +449,49 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [One member counted a removed writer's late edit, and boards differed for good](bugs/fences-pass-to-another-story.md)
 - [One liar could keep an attachment from a relay for ever](bugs/long-stories-are-never-copied.md)
 - [A removed writer's edit is published again although a snapshot has it](bugs/snapshot-ends-no-doubt.md)
-- [A reader found no way from a snapshot into a log](bugs/snapshot-leads-into-no-story.md)
-- [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
-- [A false invitation slowed an upload by a third](bugs/false-invitation-slows-an-upload.md)
+- **Partly open:** [A reader found no way from a snapshot into a log](bugs/snapshot-leads-into-no-story.md)
+- **Partly open:** [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
+- **Partly open:** [A false invitation slowed an upload by a third](bugs/false-invitation-slows-an-upload.md)
 - [A liar that gave a log the name of a mark stalled a newcomer at every relay](bugs/liar-takes-a-marks-name.md)
 - [A second writer overtakes a sole writer's renewal](bugs/second-writer-overtakes-a-renewal.md)
+- [A file from an iframe could not be attached](bugs/file-from-an-iframe-is-refused.md)
+- [A group's first board was kept current only once](bugs/first-board-not-kept-current.md)
+- [With two relays, only four kept boards were read](bugs/kept-boards-stall-with-two-relays.md)
+- [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
+- [Beside two relays, a restore succeeded and changed nothing](bugs/restore-beside-two-relays-does-nothing.md)
+- [A made-up graft kept a saved edit at one relay](bugs/rootless-graft-passes-for-a-copy.md)
+- **Partly open:** [A board that had fallen far behind stayed synced](bugs/synced-while-behind.md)
+- [Two restores at once double text](bugs/two-restores-double-text.md)
+
+### Versions and attachments
+
+- [A backup in a full group deleted a saved version](bugs/backup-deletes-a-saved-version.md)
+- [A removal on a closed board erased an upload that a version held](bugs/closed-board-removal-drops-upload.md)
+- [A removal on a closed board took a file out of a saved version](bugs/closed-board-removal-empties-version.md)
+- [An edit during `versions()` got into the automatic version](bugs/edit-during-versions-call-spoils-automatic-version.md)
+- **Partly open:** [Held attachments past 1,024 kept edits out](bugs/held-attachments-past-1024-keep-edits-out.md)
+- [A move closed a restored attachment to later members](bugs/move-closes-a-restored-attachment.md)
+- [A user who replaced its devices lost its versions](bugs/new-laptop-loses-versions.md)
+- [An offline removal took a file out of later versions](bugs/offline-removal-empties-later-version.md)
+- [A read of a removed upload never ended](bugs/read-of-removed-upload-never-ends.md)
+- [A refused restore was saved without its files](bugs/refused-restore-saved-without-files.md)
+- [Another member's removal erased the only copy of a held file](bugs/removal-erases-upload-of-restored-file.md)
+- [A second removal put a file into later versions](bugs/second-removal-opens-attachment-to-newcomers.md)
+- [Signing out lost the automatic version](bugs/sign-out-loses-automatic-version.md)
+- [A signed-out browser kept a sole user from making room](bugs/signed-out-browser-keeps-a-sole-user-full.md)
+- [A slow clock took a file out of saved versions](bugs/slow-clock-removal-escapes-versions.md)
+- [A version was dropped while its maker was away](bugs/version-dropped-after-a-week-away.md)
+- [A wrong clock hid automatic versions](bugs/wrong-clock-hides-automatic-versions.md)
+
+### Deleted content
+
+- [A newcomer got deleted text while the other editor was offline](bugs/absent-colleague-leaks-deleted-text.md)
+- [An add that was asked for in an outage skipped its renewal](bugs/add-in-an-outage-skips-renewal.md)
+- [An add skipped its renewal after any refusal at the quota](bugs/add-skips-renewal-after-a-past-quota-refusal.md)
+- [A newcomer got a further board's deleted text although the other writer was online](bugs/connected-colleague-leaks-a-further-boards-deleted-text.md)
+- [An admin shared boards that it had never opened without renewing them](bugs/sharer-never-opened-the-board.md)
+- [Short runs never made the renewal that a deletion was owed](bugs/short-runs-never-renew-a-closed-board.md)
+- [An add during an upload skipped its renewal](bugs/upload-makes-add-skip-renewal.md)
 
 ### Removal, revocation and consensus
 
@@ -428,7 +507,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
 - [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
 - **Partly open:** [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
-- [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
+- **Partly open:** [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
 - [An operator's vouch outlived its disk, and a group forked](bugs/vouch-outlives-its-disk.md)
 - [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
 - [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
@@ -452,9 +531,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
 - [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
 - [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
-- [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
+- **Partly open:** [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
 - **Partly open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
-- [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
+- **Partly open:** [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
 - [A member that was added again was told that it was none, when a cut healed](bugs/record-readded-told-no-member-at-heal.md)
 - [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
 - [A backup showed an old title as up to date](bugs/member-old-title-exits-0.md)
@@ -479,6 +558,30 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A new device saved edits that only it could ever read](bugs/new-device-founds-without-the-recovery-key.md)
 - [Adds of members each waited for a snapshot](bugs/add-of-a-member-awaits-a-snapshot.md)
 - [A device with a wrong clock had no date for 47 s](bugs/date-poll-lost-in-a-move.md)
+- [A long history of devices spent a user's allowance in each new group](bugs/device-history-spends-allowance.md)
+- [A diagnosis was empty while changes waited](bugs/diagnose-misses-waiting-changes.md)
+- [Each sync of a device without a seat spent its user's allowance](bugs/each-sync-asks-for-a-seat-again.md)
+- [An expired invite link was listed as open](bugs/expired-link-is-listed.md)
+- **Partly open:** [A thief's link codes locked the recovery key out](bugs/full-seats-lock-out-recovery-key.md)
+- [A half-read directory turned a new device down](bugs/half-read-directory-turns-a-device-down.md)
+- [A revoked device's leave lapsed unreported](bugs/held-leave-dropped-by-revocation.md)
+- [A higher link passed for a member who had yet to sync](bugs/higher-link-passes-for-unsynced-member.md)
+- [A device that was named to be kept was revoked](bugs/kept-device-is-revoked.md)
+- [A leaver could not join by an open link](bugs/leaver-cannot-use-open-link.md)
+- [A link code that relays had refused passed for saved](bugs/link-code-is-dropped-past-the-allowance.md)
+- [A revocation that had taken effect waited for the allowance](bugs/met-revocation-waits-for-the-allowance.md)
+- [A pardon did nothing after the recovery key was replaced](bugs/pardon-fails-after-key-replacement.md)
+- [A pardon undid a key rotation](bugs/pardon-undoes-a-rotation.md)
+- [A pardoned device that had been off never asked for its seats](bugs/pardoned-device-never-asks-for-seats.md)
+- [A promotion ended with no seat for the new admin's recovery key](bugs/promotion-ends-without-recovery-seat.md)
+- [A replacement that was called refused had replaced the recovery key](bugs/refused-key-replacement-kills-the-old-key.md)
+- [A removed user read a title that was set after its removal](bugs/removed-user-reads-later-title.md)
+- [A restated revocation dropped a device that was to be kept](bugs/restatement-drops-a-kept-device.md)
+- [The SDK's `sync` ended offline](bugs/sdk-client-sync-ends-offline.md)
+- [A second pardon asked for no seats](bugs/second-pardon-asks-for-no-seats.md)
+- [A repeated revocation succeeded unconfirmed](bugs/second-revoke-exits-0-unconfirmed.md)
+- [A leave that no epoch decided was called committed](bugs/stale-leave-called-committed.md)
+- [A removal kept a link that its user had used](bugs/used-link-outlives-removal.md)
 
 ### Stalls
 
@@ -506,7 +609,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
-- **Open:** [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
+- [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
 - **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
 - **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
@@ -516,11 +619,21 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A node that is only a gateway never says that the network is full](bugs/gateway-silent-on-congestion.md)
 - [A gateway never gets through to owners that answer late](bugs/link-reopened-for-ever.md)
 - [A move for a stuck download delays an edit](bugs/move-drops-an-edit-in-flight.md)
-- [A read of a range fetched chunks that nobody wanted](bugs/range-fetches-whole-pages.md)
+- **Partly open:** [A read of a range fetched chunks that nobody wanted](bugs/range-fetches-whole-pages.md)
 - [An edit's receipts go to the session that its author has left](bugs/receipts-to-a-session-that-was-left.md)
 - [A removed device fetched empty pages without a pause](bugs/removed-device-fetches-without-pause.md)
 - [A repair waited for a removal that waited for the repair](bugs/repair-waits-for-a-proposal.md)
 - [A change that waited on its own device made that hop between relays](bugs/waiting-change-hops-relays.md)
+- [A device went round the same relays, and never tried the one that could help](bugs/device-goes-in-circles.md)
+- [A device stayed at a full relay, although two others had room again](bugs/devices-shun-relays-that-have-room.md)
+- [Calling for a sync often kept it from ending](bugs/frequent-syncs-never-end.md)
+- [A half cut-off owner stopped every add](bugs/half-cut-node-stops-all-adds.md)
+- **Partly open:** [A node whose disk hung kept fetching edits into memory](bugs/hung-disk-fills-memory.md)
+- [Smaller transfers kept a large one from ever ending](bugs/interrupted-transfer-starves.md)
+- **Partly open:** [Beside two dead relays, one that had been full blocked syncs](bugs/once-full-relay-blocks-syncs.md)
+- [After one pause, a shard's five owners saved nothing more](bugs/owners-stay-collapsed.md)
+- **Open:** [A change waits while two relays get everything but its value](bugs/relays-that-lack-only-the-value.md)
+- [After a failover, a device asked the relay that it had just lost](bugs/witness-round-asks-the-dead-relay.md)
 
 ### Hostile input at relays
 
@@ -543,10 +656,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - [One token admits any number of users](bugs/one-token-admits-any-number.md)
 - [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
-- [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
+- **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - [Trimming stopped for good](bugs/trimming-stops.md)
-- [A call for a made-up attachment never ends](bugs/made-up-attachment-is-awaited.md) (open)
+- **Open:** [A call for a made-up attachment never ends](bugs/made-up-attachment-is-awaited.md)
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
@@ -556,22 +669,24 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)
 - [Catching up used the disk's reserve, and a rate of 0 stalled every device](bugs/reserve-overrun.md)
 - **Partly open:** [A directory closed for good, and only grows](bugs/directories-only-grow.md)
-- [A group whose edits were refused could not make room](bugs/data-quota-lockout.md)
+- **Partly open:** [A group whose edits were refused could not make room](bugs/data-quota-lockout.md)
 - [After a new epoch, every command stored a saved attachment again](bugs/fixremoval-commands-store-saved-blob-again.md)
 - [An idle writer filled the last two relays](bugs/data-idle-writer-fills-last-relays.md)
-- [Every start stored saved blobs again](bugs/data-restart-stores-again.md)
+- **Partly open:** [Every start stored saved blobs again](bugs/data-restart-stores-again.md)
 - [Giving space back filled the disk](bugs/data-reclaim-fills-disk.md)
 - [Just past the quota, a large edit blocked its author](bugs/data-large-edit-at-quota.md)
 - [Small attachments did not count towards the quota](bugs/data-small-attachments-uncounted.md)
 - [A board was never trimmed again after about 1,500 crashes of nodes](bugs/old-board-never-trimmed.md)
 - [A removed attachment stayed for good on a quiet board](bugs/removed-attachment-stays-on-quiet-board.md)
 - [A snapshot of deleted content filled its group again](bugs/stale-draft-refills-a-group.md)
-- [Under a small quota, a paste that does not fit keeps out every edit](bugs/paste-fills-a-small-quota.md)
-- [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
+- **Open:** [Under a small quota, a paste that does not fit keeps out every edit](bugs/paste-fills-a-small-quota.md)
+- **Partly open:** [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
+- [A connected writer was never asked about further boards](bugs/connected-writer-never-confirms-further-boards.md)
+- [Waiting edits kept a full space full](bugs/waiting-edits-keep-a-full-space-full.md)
 
 ### Operators and disks
 
-- [A node misses a block if no sibling answers at its start](bugs/block-missed-when-no-sibling-answers.md) (open)
+- [A node misses a block if no sibling answers at its start](bugs/block-missed-when-no-sibling-answers.md)
 - [A move of shards lost a removed writer's saved edits](bugs/fixops-move-loses-removed-writers-edit.md)
 - [Moves and refills could erase every copy of a Welcome](bugs/manual-refills-lose-welcomes.md)
 - [Empty heirs called each other caught up](bugs/manual-empty-heirs-vouch-for-each-other.md)
@@ -606,16 +721,74 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Three moves at once left a shard that never voted again](bugs/ops-k2-three-moves.md)
 - [Four ways in which a node surprised its platform](bugs/a-node-on-the-usual-platforms.md)
 - [A node that could save nothing said that it was ready](bugs/isolated-node-is-ready.md)
-- [Without its empty journal file, a node's index preferred old values](bugs/missing-journal-rolls-back.md)
+- **Partly open:** [Without its empty journal file, a node's index preferred old values](bugs/missing-journal-rolls-back.md)
 - [`status --wait` never ended against a node of another release](bugs/status-waits-on-another-release.md)
 - [A node that had stopped counted as up](bugs/stopped-node-counts-as-up.md)
 - [A full node blocked its own remedy](bugs/full-node-refuses-add-node.md)
 - [Commands panicked when their reader had gone](bugs/commands-panic-on-a-closed-pipe.md)
-- [Closing a client could crash Node.js](bugs/crash-after-closing-in-node.md)
+- **Partly open:** [Closing a client could crash Node.js](bugs/crash-after-closing-in-node.md)
 - [A node that gained shards doubted those that never moved](bugs/node-doubts-shards-that-never-moved.md)
 - [A node with an empty blocklist misses a block](bugs/empty-blocklist-never-compared.md)
 - [A new node makes its bucket's folder in the place of a volume that is away](bugs/folder-in-a-volumes-place.md)
 - [An heir pulled the same topics 845 times in 1.2 s](bugs/heir-pulls-what-it-drops.md)
+- [`apply` advertised a node that served no devices](bugs/apply-advertises-a-node-that-serves-no-devices.md)
+- [No command could keep a node whose successor was lost](bugs/apply-cannot-keep-the-surviving-node.md)
+- [`apply` waited without end for a new owner whose disk was full](bugs/apply-waits-for-a-full-heir.md)
+- [`apply` never ended if another relay died while a new node filled](bugs/apply-waits-for-a-relay-that-died.md)
+- [Nothing was erased from a bucket that has no call to delete many objects](bugs/bucket-without-batch-delete-erases-nothing.md)
+- [A node with an empty bucket said that it had caught up](bugs/caught-up-with-an-empty-bucket.md)
+- [A bucket's credentials were misread as people save them](bugs/credentials-misread.md)
+- [An emptied node with an old federation file forked a group](bugs/emptied-node-with-old-file-forks-a-group.md)
+- [Reads kept resetting the alert for a bucket that took no upload](bugs/full-bucket-resets-its-alert.md)
+- [Votes gathered through an emptied disk forked a group](bugs/gathered-votes-fork-a-group.md)
+- [`apply --gone` called off a move that had ended](bugs/gone-calls-off-a-finished-move.md)
+- [A bucket on a volume that hung was never reported](bugs/hanging-volume-raises-no-alarm.md)
+- [A killed upload left part of an attachment in a folder for good](bugs/killed-upload-stays-in-the-bucket.md)
+- [A node that restarted alone admitted any number of users by a limited token](bugs/limited-token-admits-all-after-a-lone-restart.md)
+- [A move between releases copied a shared bucket](bugs/move-between-releases-copies-the-bucket.md)
+- [A move from a node whose bucket had failed never ended](bugs/move-from-a-failed-bucket-never-ends.md)
+- [A move dropped the dates of a shard's boards](bugs/move-loses-the-dates-of-boards.md)
+- [`--relay` did not know a new operator's name](bugs/new-operator-has-its-predecessors-name.md)
+- [An object that the bucket itself found damaged was never written again](bugs/object-that-the-bucket-finds-damaged-stays-so.md)
+- [One relay's lost object kept all others from catching up](bugs/one-lost-object-stops-every-operator.md)
+- [A node that returned dated old edits at its return](bugs/outage-makes-old-edits-look-new.md)
+- [A restart was called safe beside two stuck disks](bugs/restart-called-safe-beside-stuck-disks.md)
+- **Open:** [After all five relays are restored, a later board has no title](bugs/restored-relays-leave-a-board-untitled.md)
+- **Partly open:** [Restored relays listed a version that was gone](bugs/restored-relays-list-a-version-that-is-gone.md)
+- **Partly open:** [A device could not hand its own join back to restored relays](bugs/restored-relays-strand-a-device-that-joined.md)
+- [A gateway that returned kept a retired key](bugs/returning-gateway-keeps-a-retired-key.md)
+- [A key rotation took a relay back to a machine that was gone](bugs/rotation-takes-the-map-back.md)
+- **Open:** [A shard that moved back during its handover never voted again](bugs/shard-moved-back-never-votes.md)
+- [A token key that was dropped from old files stayed valid](bugs/token-key-dropped-from-old-files-stays-valid.md)
+- [Uploads to a slow bucket ran out of time together](bugs/uploads-to-a-slow-bucket-time-out-together.md)
+- [A vouch made an emptied disk pass for filled](bugs/vouch-fills-an-emptied-disk.md)
+- [A node took a vouch for a disk that had no votes](bugs/vouch-for-an-emptied-disk.md)
+
+### The npm package
+
+- **Partly open:** [A viewer's cached copy counted as its edit](bugs/cached-copy-makes-viewer-refused.md)
+- [`add()` just after `connect()` overtook a deletion, and the newcomer read the deleted text](bugs/calls-overtake-a-connecting-provider.md)
+- [An edit just before a merge was called saved and never sent](bugs/edit-before-a-merge-is-never-sent.md)
+- [An export scrambled text that members saw right](bugs/export-garbles-undone-text.md)
+- [An export under way made a provider synced too early](bugs/export-in-flight-fakes-synced.md)
+- [A crash of Firefox could lock a device for good](bugs/firefox-crash-locks-the-device-for-good.md)
+- **Partly open:** [An emoji that was inserted in halves differed for its author](bugs/half-an-emoji-differs-for-its-author.md)
+- **Open:** [`leave()` is refused for a copy that nobody has edited](bugs/leave-refused-for-an-unedited-copy.md)
+- [The example could not move documents with undone text](bugs/move-in-fails-on-undone-text.md)
+- [The example refused the export of a board with history](bugs/move-in-refuses-own-export.md)
+- [A refused edit stayed in a synced document](bugs/no-reset-after-return-as-viewer.md)
+- [An edit in an early `subdocs` listener reused ids](bugs/reloaded-subdocument-reuses-ids.md)
+- [A disconnected provider stayed writable after a removal](bugs/removed-but-writable-while-disconnected.md)
+- [A former member's export had refused edits that were not asked for](bugs/removed-export-has-refused-edits.md)
+- [Subdocuments went stale when a provider was replaced](bugs/replaced-provider-drops-subdocuments.md)
+- [A restore blanked a paragraph in open Lexical editors](bugs/restore-garbles-open-lexical-editors.md)
+- [A file that shrank while it was read was saved in part](bugs/shrunk-file-is-saved-in-part.md)
+- [A restore ran again after a takeover](bugs/takeover-restores-twice.md)
+- [A takeover saved what a buffer held later](bugs/takeover-saves-wrong-attachment-bytes.md)
+- [Undoing a restore erased a paragraph in Lexical](bugs/undone-restore-empties-lexical-paragraph.md)
+- [Undoing a restore did not bring formats back](bugs/undone-restore-loses-formats.md)
+- [`whenSaved()` rejected after a saved document was destroyed](bugs/whensaved-rejects-after-teardown.md)
+- **Partly open:** [`whenSaved()` and `flush()` never ended while someone typed](bugs/whensaved-starves-while-typing.md)
 
 ### The whiteboard app
 
@@ -627,9 +800,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A removed copy of a device calls a saved edit refused](bugs/removed-copy-calls-a-saved-edit-refused.md)
 - [The simulator remembers a gain of shards that was undone](bugs/simulator-remembers-a-gain-that-was-undone.md)
 - [A sync that a partition interrupted lacked a saved edit](bugs/sync-across-a-partition-lacks-an-edit.md)
-- [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
+- **Partly open:** [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
 - [The app erased shapes that a refused Undo had brought back](bugs/browser-refused-undo-erased.md)
-- [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)
+- **Partly open:** [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)
 - [A caret in a shared text became a selection, and the next key erased the text](bugs/app-caret-became-selection.md)
 - [An open label collapsed its box, and the two screens differed](bugs/app-label-collapsed-box.md)
 - [Images were not uploaded, had the wrong size, or were missing under "Saved"](bugs/app-images.md)
@@ -647,8 +820,14 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Undo took back an older step, or nothing](bugs/app-undo-took-the-wrong-step.md)
 - [The app said untrue things about recovery keys, device codes and links](bugs/app-wrong-about-secrets.md)
 - [A line missed a move if someone resized it at the same time](bugs/app-line-missed-a-move.md)
-- [The History panel restores what its user did not choose](bugs/history-panel.md)
+- **Partly open:** [The History panel restores what its user did not choose](bugs/history-panel.md)
 - [An Undo could bring back an older edit of version 0.3 over a later one](bugs/copy-ranks-with-a-later-edit.md)
+- ["Start again" erased a board that existed nowhere else](bugs/app-erases-an-only-copy.md)
+- **Partly open:** [A version's preview showed a grey box for good](bugs/app-preview-keeps-a-grey-box.md)
+- **Partly open:** [A restore destroyed the last copy of later work](bugs/app-restore-ends-anothers-undo.md)
+- **Partly open:** [A restore made later members "Unnamed"](bugs/app-restore-takes-names-back.md)
+- **Partly open:** [A restore in the app wiped what others wrote meanwhile](bugs/app-restore-wipes-later-work.md)
+- [A restored image turned into a placeholder](bugs/app-restored-image-is-freed.md)
 
 ### Tests and their checks
 
@@ -664,10 +843,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A liar made a committer skip its own checkpoint](bugs/committer-skips-own-checkpoint.md)
 - [The lab reported saved edits as missing at a light guest](bugs/lab-light-guest-skips-its-snapshot.md)
 - [The check of trunk bytes left out forgers' records](bugs/trunk-check-misses-forged-records.md)
-- [The seeds that fail on 0.6](bugs/failing-seeds-of-0.6.md) (open)
+- **Partly open:** [The seeds that fail on 0.6](bugs/failing-seeds-of-0.6.md)
 - [The seeds' checks of attachments asked more than a line can carry](bugs/attachment-checks-ignore-the-line.md)
 - [The lab takes a large edit's fragments for edits that were never saved](bugs/fragments-taken-for-unsaved-edits.md)
 - [A test read an old list of key packages after the new one](bugs/late-listing-in-the-upkeep-tests.md)
 - [The simulator took a vote that left late for one by a forgetful node](bugs/late-vote-taken-for-a-forgotten-one.md)
 - [A flood's neighbour moved to another relay, once](bugs/neighbour-of-a-flood-moves.md)
 - [The lab takes a refused edit that counts after all for a stall](bugs/refused-edit-taken-for-a-stall.md)
+- [Two scripts passed by the luck of their seeds](bugs/two-scripts-passed-by-luck.md)

@@ -1,6 +1,6 @@
 # `board versions` calls an automatic version `null`
 
-This is open. The cause comes from reading the code, and no test shows it yet.
+This [has since been fixed](automatic-version-named-null.md). The cause came from reading the code.
 
 **Cause.** An automatic version has no name, and `output::cell` prints every value that is no string as JSON.
 

@@ -1,6 +1,6 @@
 # A node misses a block if no sibling answers at its start
 
-This is open. The cause comes from reading the code, and no test shows it yet.
+This [has since been fixed](empty-blocklist-never-compared.md). The cause came from reading the code.
 
 **Cause.** `Keeper::keep_comparing` asks three siblings at the start, and afterwards asks only if its own list is not empty. It does not check that any of them answered.
 A node with an empty list then learns of a block only when a sibling, which calls one node at random every 5 s, picks it.

@@ -10,5 +10,5 @@ Of two concurrent restores the shorter absence counts, so a doubt keeps the atta
 
 **Test.** `a_version_from_between_a_removal_and_a_restore_does_not_disclose_the_attachment`.
 
-**Still open.** An attachment that is added to a closed board has no note of its adding, so every earlier version discloses it in the same way.
+**Fixed later.** An attachment that was added to a closed board had no note of its adding, so every earlier version disclosed it in the same way. Commit 2e1a1e34 mended that.
 A note with the date would end that. It would cost an edit for each such attachment, also on boards without versions, and was not built.

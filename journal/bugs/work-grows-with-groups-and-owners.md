@@ -1,8 +1,8 @@
 # A fault costs work in proportion to a user's groups
 
-**Open.** A model's review of the code predicted the first two rows, and no test had many nodes or a user in many groups. The scripts in `crates/sim/tests/edits/at_scale.rs` now show them, and found the third.
+**Fixed.** A model's review of the code predicted the first two rows, and no test had many nodes or a user in many groups. The scripts in `crates/sim/tests/edits/at_scale.rs` now show them, and found the third.
 
-| Case | In the simulator | Test, expected to fail |
+| Case | In the simulator | Test |
 |---|---|---|
 | One of a relay's 32 owners pauses and returns, beside a user in 12 groups. | The session restarts twice, and makes 24 subscriptions to other owners' shards. | `pausing_one_of_32_owners_disturbs_no_other_shard` |
 | The relay of a user in 2,000 groups is killed. | 2,042 requests in 4 s, against 35 for a user in two. Going home costs as many again. | `a_user_in_2000_groups_fails_over_with_as_little_work_as_one_in_two` |
