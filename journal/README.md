@@ -238,7 +238,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Saving, refused work and the device's store
 
 - **Partly open:** [A viewer cannot hand in a saved edit that only it has](bugs/viewer-cannot-hand-in-an-edit.md)
-- **Partly open:** [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
+- [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
 - [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
 - [With a full disk, an export overwrote a good one and exited with 0](bugs/manual-full-disk-export-overwrites.md)
@@ -454,14 +454,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A false invitation slowed an upload by a third](bugs/false-invitation-slows-an-upload.md)
 - [A liar that gave a log the name of a mark stalled a newcomer at every relay](bugs/liar-takes-a-marks-name.md)
 - [A second writer overtakes a sole writer's renewal](bugs/second-writer-overtakes-a-renewal.md)
-- [A file from an iframe could not be attached](bugs/file-from-an-iframe-is-refused.md)
 - [A group's first board was kept current only once](bugs/first-board-not-kept-current.md)
 - [With two relays, only four kept boards were read](bugs/kept-boards-stall-with-two-relays.md)
-- [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
 - [Beside two relays, a restore succeeded and changed nothing](bugs/restore-beside-two-relays-does-nothing.md)
 - [A made-up graft kept a saved edit at one relay](bugs/rootless-graft-passes-for-a-copy.md)
 - **Partly open:** [A board that had fallen far behind stayed synced](bugs/synced-while-behind.md)
-- [Two restores at once double text](bugs/two-restores-double-text.md)
 
 ### Versions and attachments
 
@@ -766,6 +763,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The npm package
 
+- **Open:** [Two restores at once double text](bugs/two-restores-double-text.md)
+- [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
+- [A file from an iframe could not be attached](bugs/file-from-an-iframe-is-refused.md)
 - **Partly open:** [A viewer's cached copy counted as its edit](bugs/cached-copy-makes-viewer-refused.md)
 - [`add()` just after `connect()` overtook a deletion, and the newcomer read the deleted text](bugs/calls-overtake-a-connecting-provider.md)
 - [An edit just before a merge was called saved and never sent](bugs/edit-before-a-merge-is-never-sent.md)
