@@ -1,6 +1,6 @@
 # The testers of 0.7
 
-Six model testers, who wrote none of the fixes, tried to make the real programs lose data or answer wrongly. Three had release 0.6.0 (230106d0), and three had builds with some of the fixes for 0.7.0.
+Seven model testers, who wrote none of the fixes, tried to make the real programs lose data or answer wrongly. Three had release 0.6.0 (230106d0), and four had builds with some of the fixes for 0.7.0.
 A find had to repeat on unchanged programs, and to pass with its trigger left out. Causes came from reading the code and from those controls.
 
 | Tester of | Code | Finds |
@@ -11,10 +11,11 @@ A find had to repeat on unchanged programs, and to pass with its trigger left ou
 | The fixes in relays | Between the releases | 4 |
 | The fixes in devices | Between the releases | 3 |
 | The fixes in the package and the app | Between the releases | 5 |
+| The fixes of sharing and syncing | b034537d | 3 |
 
 Three fixes made worse bugs than they mended, and were undone: [gathering votes](gathering-votes.md), [shared ids for equal restores](restoring-inside-editors.md), and [repeating an offline `board set`](bugs/offline-set-loses-to-an-older-value.md).
 
-**No tester had the final code.** Their reports cover neither [presented snapshots](presenting-snapshots.md) nor [owners' recovery from overload](owners-recover-by-themselves.md), and no record was checked against every promise.
+**No tester had the final code.** Their reports cover neither lying relays nor [owners' recovery from overload](owners-recover-by-themselves.md), and no record was checked against every promise.
 
 ## The core and the SDK, on 0.6.0
 
@@ -94,9 +95,20 @@ Two finds came from shared ids for restores. Two were restored shapes that vanis
 
 Firefox, Lexical, stores of 0.6.0 in browsers and the app's warnings before erasing were not tried.
 
+## The fixes of sharing and syncing
+
+Two finds came with [presented snapshots](presenting-snapshots.md): a waiting add held up deletions and removals, and [adds can fill a group](bugs/absent-editor-lets-shares-fill-the-group.md). The third is [a gap in that fix](bugs/sixty-fifth-share-uncovers-deleted-text.md). These held, once each unless they are counted:
+
+- Nothing leaked, was lost or hung with chains of newcomers who share, a presenter who leaves or loses its role, or racing admins in three runs. The same goes for two relays down, three wiped in turn, unopened boards, links, `board recover`, and turning `safeguards` on later.
+- An add and a link that waited through an outage gave way to a later removal.
+- In the package, 58 exports after a saved edit were current, 80 overlapping exports ended, and `synced` did not flicker.
+- No share hung in four scenarios on relays of 0.6.0.
+
+Lying relays, a slow reader's status, the app, timed renewals, refilling a relay with over 53 presented snapshots, and a share beside an unreadable record were not tried.
+
 ## The tests that were changed
 
-The testers of the fixes in relays and devices judged these by reading.
+Three testers of the fixes judged these by reading.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -104,7 +116,7 @@ The testers of the fixes in relays and devices judged these by reading.
 | `mail_is_witnessed_again_…` | It was too loose. | It is stricter, with 2 s for 10 s and six seeds. |
 | `nor_does_one_that_is_confirmed_at_a_relay_…` | It was too loose. | It is stricter, with seeds 20 to 60 back. |
 | The two tests of a flood's neighbour | Plausibly, though the one failure left no record. | Yes, with `floods.rs`. Only the simulator now sees a needless move. |
-| `a_crowd_goes_home_a_few_at_a_time` | Yes, it bounded one random draw. | Not quite, since a mean hides stampedes. Each run has since got a bound. |
+| `a_crowd_goes_home_a_few_at_a_time` | Yes, it bounded one random draw. | Not quite, since a mean hides stampedes. Each run has since got a bound, which another tester accepted. |
 | `a_move_to_a_node_whose_disk_fills_…`, `a_node_is_not_advertised_…` | The first wanted no output. | No, neither checked its exit code. Both have since got that check. |
 | `wire_format.txt` | A message gained a field. | Nearly. The shorter `Pong` of 0.6.0 is no longer pinned. |
 | `is_owed`, in the simulator's check of syncs | Yes, it counted a copy that a liar can deny. | It is slightly looser, with reason, and the same without a liar. |
@@ -112,14 +124,20 @@ The testers of the fixes in relays and devices judged these by reading.
 | `a_liar_cannot_pass_off_its_shorter_story_as_trimmed` | Yes, it could demand an answer before repair had run. | Yes, but for a bounded wait. |
 | `acceptors_object_to_a_new_epoch_under_older_rules` | Yes, since version 4 is not outdated. | Yes. It does not cover going from 5 back to 4. |
 | `a_link_does_not_bring_back_a_removed_user` | Only its text was outdated. | Yes. |
+| The seeds' check of erasing, and `no_add_waits_for_an_absent_writer_…` | Yes, one excused a leak and one asserted it. | Both are stricter. |
+| The planted bug `share-gives-a-space-one-wait` | It was obsolete. | Yes, though nobody has seen it caught. |
+| `a_command_names_the_relay_whose_claim_its_board_lacks` | Only its wording was outdated. | It is stricter. |
+| `an export ends although the board cannot be synced` | No, the behaviour was changed on purpose. | Yes. |
+| The fuzzer's `round_trip_frame` | Yes, for fields with defaults. | It is slightly looser, for trailing zeros alone. |
+| The set-up of the relay's `epochs` and `hostile` tests | No, since every upgraded federation has the feature off. | The assertions are the same, but neither suite now runs with it off. |
+| The test of an expired token | Yes, the manual already said exit code 3. | Yes. |
+| The script that first showed [a restore beside two relays](bugs/restore-beside-two-relays-does-nothing.md) | It was outdated, since its export now rejects. | Yes. With `ownCopy` the tester saw it pass 3 of 3 runs. |
 | Three refactored tests, a planted bug and some helpers | They follow renames, or add faults. | Yes. |
 
 No tester's report covers these later changes:
 
-- `no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return` asserted a leak, and now asserts none. The seeds excuse a slow add only while `safeguards` is off.
 - `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read` and two tests of gathered votes are expected to fail since their fixes were undone. The first has fixed client ids, so that it fails in every run.
 - The script of hidden votes [was changed](bugs/relays-that-lack-only-the-value.md) to hide them.
-- The planted bug `share-gives-a-space-one-wait` was rewritten, and nobody has seen it caught.
 
 ## Next steps
 
