@@ -44,7 +44,10 @@ impl Group {
         // Its snapshot may take long, and an older link must not stay open for that.
         let mut is_link_waiting = false;
         let mut overtaken: Vec<u64> = Vec::new();
-        let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
+        let is_barrier = |goal: &Goal| goal.lane(own_user) == Some(Lane::Everything);
+        let goals = self.wishes.iter().map(|(id, wish)| (id, &wish.goal));
+        let pressing: Vec<_> =
+            goals.filter(|(_, goal)| goal.shuts_out_a_reader() || is_barrier(goal)).collect();
         let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
         let first_shutting_out =
             shutting_out.map(|(id, wish)| wish.asked_as(*id)).chain(context.first_unsent).min();
@@ -66,7 +69,7 @@ impl Group {
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
             let mut awaits_snapshot = || {
-                let mut later = removals.iter().filter(|(removal, _)| *removal > id);
+                let later = || pressing.iter().filter(|(other, _)| *other > id).map(|(_, goal)| *goal);
                 if !wish.goal.shares()
                     || self.adds_a_member(&wish.goal)
                     || context.host.may_share(self.id(), *id)
@@ -74,8 +77,9 @@ impl Group {
                     return false;
                 }
                 is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
-                let is_overtaken = later
-                    .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()));
+                let is_overtaken = later()
+                    .any(|goal| wish.goal.must_precede(goal, context.account.identity()))
+                    || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
                 let would_leak = is_overtaken && context.host.knows_of_residue(self.id());
                 overtaken.extend(would_leak.then_some(*id));
                 !is_overtaken || would_leak
@@ -303,6 +307,9 @@ impl Goal {
     /// and change its outcome.
     fn must_precede(&self, removal: &Goal, own: &Identity) -> bool {
         match (self, removal) {
+            (_, Goal::Act(Action::Delete)) => true,
+            (Goal::Add { user, .. }, Goal::Act(Action::RemoveUserKeepingLinks(removed))) => user == removed,
+            _ if !removal.is_removal() => false,
             // This device could not sign it afterwards.
             (_, Goal::Act(Action::Revoke(revocation))) if revocation.disowns(&own.credential) => true,
             (_, Goal::Act(Action::RemoveDevice(device))) if *device == own.device() => true,

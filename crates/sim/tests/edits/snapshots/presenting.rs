@@ -249,3 +249,27 @@ fn an_old_link_is_revoked_while_a_new_one_waits_for_its_snapshot() {
     world.stop_tampering();
     world.await_outcome(ann, new).unwrap();
 }
+
+#[test]
+fn an_add_that_waits_for_its_snapshot_holds_up_no_deletion_and_no_removal() {
+    for case in 0..3 {
+        let mut world = world(13);
+        let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+        let (guest, member) = (world.user(guest), world.user(bob));
+        world.kill(bob);
+        type_and_delete(&mut world, ann, group);
+        world.tamper(move |packet| super::notice_from(packet, ann).map_or(Fate::Deliver, |_| Fate::Drop));
+        let add = world.change(ann, group, Change::Add { users: vec![guest], role: Role::Admin });
+        let urgent = match case {
+            0 => Change::Delete,
+            1 => Change::RemoveKeepingLinks { user: guest },
+            _ => {
+                world.change(ann, group, Change::Leave);
+                Change::Remove { user: member }
+            }
+        };
+        let urgent = world.change(ann, group, urgent);
+        assert_eq!(world.await_outcome(ann, urgent).is_ok(), case != 1, "only the guest is no member");
+        assert!(world.await_outcome(ann, add).is_err());
+    }
+}
