@@ -483,6 +483,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Deleted content
 
 - **Open:** [With one editor away, adds fill the group until no edit is saved](bugs/absent-editor-lets-shares-fill-the-group.md)
+- [An add that waited for its snapshot held up a deletion, and removals behind that](bugs/waiting-add-blocks-delete-and-removal.md)
 - **Open:** [After 65 shares with an editor away, an early guest is served deleted content](bugs/sixty-fifth-share-uncovers-deleted-text.md)
 - [A newcomer got deleted text while the other editor was offline](bugs/absent-colleague-leaks-deleted-text.md)
 - [An add that was asked for in an outage skipped its renewal](bugs/add-in-an-outage-skips-renewal.md)

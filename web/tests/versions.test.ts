@@ -145,20 +145,20 @@ async function restoreApart(adaUndoes: boolean): Promise<string> {
     return id;
   });
   await becomes(bo.page, () => provider.doc.getText().toJSON(), 'Lau');
-  for (const { page, line } of [ada, bo]) {
-    await page.evaluate(async (id) => (await provider.board.version(id)).length, id);
-    line.cut();
-  }
   const restore = async ({ id, undoes }: { id: string; undoes: boolean }) => {
-    const history = new lib.Y.UndoManager(provider.doc.getText());
-    await provider.restoreVersion(id);
+    const history = new lib.Y.UndoManager(provider.doc.getText(), { trackedOrigins: new Set([id]) });
+    // A restore needs a connection, and must stay in the document until the other has been made.
+    provider.doc.on('beforeTransaction', ({ origin }) => {
+      if (origin === id) provider.disconnect();
+    });
+    await provider.restoreVersion(id, id);
     if (undoes) history.undo();
   };
   await Promise.all([
     ada.page.evaluate(restore, { id, undoes: adaUndoes }),
     bo.page.evaluate(restore, { id, undoes: false }),
   ]);
-  for (const { line } of [ada, bo]) line.mend();
+  for (const { page } of [ada, bo]) await page.evaluate(() => provider.connect());
   await bo.page.evaluate(() => provider.whenSaved());
   await save(bo.page, 'last', 'edit');
   await shows(ada.page, { last: 'edit' });
