@@ -827,6 +827,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An Undo could bring back an older edit of version 0.3 over a later one](bugs/copy-ranks-with-a-later-edit.md)
 - ["Start again" erased a board that existed nowhere else](bugs/app-erases-an-only-copy.md)
 - **Partly open:** [A version's preview showed a grey box for good](bugs/app-preview-keeps-a-grey-box.md)
+- [`saveVersion` failed if another call began a sync](bugs/save-version-beside-another-sync.md)
 - **Partly open:** [A restore destroyed the last copy of later work](bugs/app-restore-ends-anothers-undo.md)
 - **Partly open:** [A restore made later members "Unnamed"](bugs/app-restore-takes-names-back.md)
 - **Partly open:** [A restore in the app wiped what others wrote meanwhile](bugs/app-restore-wipes-later-work.md)

@@ -134,7 +134,7 @@ test('a read that waits for an upload ends when the attachment is removed, with 
   await hasFailed;
 });
 
-/** Ada and Bo each bring back "nch" offline, and Ada may undo that. Returns the text once they have met. */
+/** Ada and Bo each bring back "nch" unseen by the other, and Ada may undo that. Returns the text once they have met. */
 async function restoreApart(adaUndoes: boolean): Promise<string> {
   const [ada, bo] = await pair(world, root);
   const id = await ada.page.evaluate(async () => {
@@ -171,4 +171,18 @@ test('undoing a restore spares that of another member', async (context) => {
   await context.test('two restores at once bring text back once', { todo: 'a known issue' }, () =>
     assert.equal(afterBoth, 'Launch'),
   );
+});
+
+test('a version is saved although another call begins a sync meanwhile', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  await save(ada.page, 'key', 'value');
+  ada.line.delayMs = 200;
+  await ada.page.evaluate(async () => {
+    const listed = new Promise((resolve) => void globalThis.setTimeout(resolve, 100)).then(() =>
+      provider.board.versions(),
+    );
+    await Promise.all([provider.board.saveVersion('Kept'), listed]);
+  });
+  assert.deepEqual(await ada.page.evaluate(names), ['Kept']);
 });

@@ -226,6 +226,15 @@ export class OpenBoard {
     });
   }
 
+  /** The same, for work that the core does only while it is synced. That also waits for syncs that others have begun since. */
+  afterAllSyncs<T>(work: () => T | Promise<T>): Promise<T> {
+    return this.whileOpen(async () => {
+      let hasEnded = await this.readNow();
+      while (hasEnded && !this.status().synced) hasEnded = await this.read();
+      return work();
+    });
+  }
+
   /** Keeps the board open for the work, as far as it has been read. */
   async whileOpen<T>(work: () => Promise<T>): Promise<T> {
     this.load();

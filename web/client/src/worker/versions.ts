@@ -32,7 +32,7 @@ export function makeVersionCalls(
     version: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(() => answer((core) => core.version(board, id))),
     saveVersion: (board: BoardId, name: string) =>
-      openBoard(board).afterReading(() => {
+      openBoard(board).afterAllSyncs(() => {
         const make = (core: Core) => {
           const id = core.saveVersion(board, name);
           if (id === undefined)
