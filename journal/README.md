@@ -215,6 +215,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Why the drill and the mixed releases failed](drill-and-mixed-releases-on-0.6.md)
 - [The checks after the last fixes of 0.6.0](checks-after-the-last-fixes-of-0.6.md)
 - [The testers of 0.7](testers-of-0.7.md)
+- [What the fixes of 0.7 cost](what-the-fixes-of-0.7-cost.md)
 
 ## Trials with their code
 
