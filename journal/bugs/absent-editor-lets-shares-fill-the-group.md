@@ -8,4 +8,6 @@ The default quota of 10 GiB takes far more, but by reading, the board's ordinary
 
 **Cause.** `Shared::checkers` in `crates/relay/src/owner/space/presented.rs` lets only the absent writer confirm. Each superseded presented snapshot keeps its blob in the quota.
 
-**Fix and test.** Neither has been tried. Superseded presented snapshots could stop counting against edits, and the refusal could name the writer who is awaited.
+**Test.** `shares_beside_an_absent_writer_leave_room_for_edits` is expected to fail.
+
+**Fix.** None has been tried. Superseded presented snapshots could stop counting against edits, and the refusal could name the writer who is awaited.

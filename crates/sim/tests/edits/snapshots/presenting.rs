@@ -273,3 +273,17 @@ fn an_add_that_waits_for_its_snapshot_holds_up_no_deletion_and_no_removal() {
         assert!(world.await_outcome(ann, add).is_err());
     }
 }
+
+/// A known issue: each share's snapshot counts against the quota until the absent writer confirms one.
+#[test]
+#[should_panic(expected = "shares have filled the group")]
+fn shares_beside_an_absent_writer_leave_room_for_edits() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    (0..5).for_each(|key| _ = world.set(ann, group, &key.to_string(), &"x".repeat(15_000)));
+    for round in 0..12 {
+        let edit = world.set(ann, group, "word", &round.to_string());
+        assert!(world.run_within(MINUTE, |world| world.is_saved(edit)), "shares have filled the group");
+        add_member(&mut world, ann, group, 0, Role::Viewer);
+    }
+}
