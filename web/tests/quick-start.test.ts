@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { mkdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
 import { join } from 'node:path';
-import { after, test } from 'node:test';
+import { after, before, test } from 'node:test';
 import { pathToFileURL } from 'node:url';
 
 import type * as Vite from 'vite';
@@ -20,21 +20,29 @@ const [, commands = '', code = ''] =
   /## Quick start[^]*?```sh\n([^]*?)```[^]*?```js\n([^]*?)```/.exec(manual) ?? [];
 
 const root = join(world.folder, 'project');
-mkdirSync(join(root, 'src'), { recursive: true });
-writeFileSync(join(root, 'package.json'), '{ "private": true, "type": "module" }');
-writeFileSync(
-  join(root, 'index.html'),
-  '<!doctype html><body><script type="module" src="/src/main.js"></script>',
-);
-writeFileSync(join(root, 'src/main.js'), code);
-await run('npm', ['pack', '-w', 'client', '--pack-destination', world.folder], WEB);
-await run('npm', ['install', '--save-dev', 'vite@8'], root);
-const localCommands = commands.replace('/path/to', world.folder).replace('/tmp/relays', world.cluster.folder);
-await run('bash', ['-ec', localCommands], root);
+let vite: typeof Vite;
 
-const vite = (await import(
-  pathToFileURL(createRequire(join(root, 'package.json')).resolve('vite')).href
-)) as typeof Vite;
+// In a hook, since a file that throws before its first test never stops its relays.
+before(async () => {
+  mkdirSync(join(root, 'src'), { recursive: true });
+  writeFileSync(join(root, 'package.json'), '{ "private": true, "type": "module" }');
+  writeFileSync(
+    join(root, 'index.html'),
+    '<!doctype html><body><script type="module" src="/src/main.js"></script>',
+  );
+  writeFileSync(join(root, 'src/main.js'), code);
+  await run('npm', ['pack', '-w', 'client', '--pack-destination', world.folder], WEB);
+  await run('npm', ['install', '--save-dev', 'vite@8'], root);
+  const localCommands = commands
+    .replace('/path/to', world.folder)
+    .replace('/tmp/relays', world.cluster.folder);
+  await run('bash', ['-ec', localCommands], root);
+
+  vite = (await import(
+    pathToFileURL(createRequire(join(root, 'package.json')).resolve('vite')).href
+  )) as typeof Vite;
+});
+
 const listen = { host: '127.0.0.1', port: 0 };
 const servers = {
   development: async () => (await vite.createServer({ root, logLevel: 'error', server: listen })).listen(),
