@@ -29,4 +29,4 @@ A subdocument is an ordinary board to the device. Counting all of a group's subd
 ## The table
 
 `crates/sim/tests/edits/unsafe_work/table.rs` crosses eight kinds of work with three kinds of board, three states and five calls. It destroys the author as soon as the call says that all is saved, and a member that was away must then get the work.
-It found one more gap, which is open: a version that is unsaved when its author loses the right to write is dropped, and not kept as refused.
+It found [one more gap](bugs/demotion-drops-an-unsaved-version.md), with versions.

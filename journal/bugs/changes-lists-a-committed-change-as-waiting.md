@@ -6,8 +6,8 @@
 
 **Cause.** The command asked no relay.
 
-**Fix.** If any change is waiting, it first syncs those groups. It says so in a note if its relay has no majority.
+**Fix.** If any change is waiting, it first syncs those groups. Without a majority it exits with 3. At first it gave a note and 0, which means that the answer is up to date.
 
 **Tests.** `the_command_line_learns_of_an_outcome_before_it_lists_a_change`.
 
-**Cost.** With no relay in reach and a change waiting, it takes its whole timeout and exits with 3.
+**Cost.** With no relay in reach and a change waiting, it takes 5 s and exits with 3.

@@ -1,6 +1,6 @@
 # `leave()` is refused for a copy that nobody has edited
 
-**Open.** A model tester found it while checking the fixes for 0.7.0. It came with [one of them](leave-overtakes-disconnected-edits.md), and 0.6.0 does not have it. Nothing is lost.
+A model tester found it while checking the fixes for 0.7.0. It came with [one of them](leave-overtakes-disconnected-edits.md), and 0.6.0 does not have it. Nothing is lost.
 
 **How it shows.**
 
@@ -13,4 +13,8 @@ It rejects with `unsaved` in every run, although no edit would be lost. It also 
 
 **Cause.** `stopWriting` in `web/client/src/worker/calls.ts` goes by `hasUnsent`, which `Courier` sets for every preloaded document. Only the calling tab compares its documents with the device's copy.
 
-**Fix and test.** Neither has been tried. An app can connect or destroy the other provider first.
+**Fix.** Before a leave or a sign-out, the host has every such view compare its document with the device's copy, and waits for the catch-up of one that is connecting.
+
+**Test.** "another tab's unedited copy keeps nobody from leaving", in `web/tests/saving.test.ts`.
+
+**Cost.** A frozen tab with such a document holds the call up for 5 s, and it then rejects as before.

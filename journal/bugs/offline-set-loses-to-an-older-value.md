@@ -6,9 +6,20 @@
 
 **Cause.** Only the command that made the edit checked whether it had lost, and one that exited with 3 left nothing for the next. We had [chosen that](client-unset-offline-exits-0.md), but the manual promised otherwise.
 
-**Still open.** We built [a fix](offline-set-loses-to-an-older-value.patch) and undid it. It stored such a `set` as a contested edit whose rivals were all unread values, and the next command that synced the board made it again if it had lost.
+**The first fix.** We built [a fix](offline-set-loses-to-an-older-value.patch) and undid it. It stored such a `set` as a contested edit whose rivals were all unread values, and the next command that synced the board made it again if it had lost.
 We had assumed that this command would also be the one to save the edit. Any command sends the outbox, so the row could outlive the saving by days. It then [overwrote later values](saved-offline-set-overwrites-later-values.md) or [was called refused](saved-offline-set-is-called-refused.md). It also [hung a leave](leave-after-offline-set-never-ends.md). The first of those is worse than this bug, in which two concurrent edits merge as Yjs merges them.
 
-**What a fix needs.** A later value follows the winner, so the key's values do not show whether its author had the edit that lost. The rivals would have to be fixed when the edit is saved, perhaps by their places in the relays' logs. We have not tried that.
+**What the promises require.** A `set` replaces what others wrote before it, and one that exits with 3 goes out later. So it may take effect at any moment until it is saved, but only once, and never before the command began.
 
-**Test.** `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read`, in `crates/tessellate/tests/end_to_end/unsent_edits.rs`, is expected to fail. The older values have the highest client id, so they win in every run.
+**Fix.** The edit wins when it arrives, so nothing is repeated. Of a key's values that follow no other, Yjs keeps the highest client's, with all that follows that. An unsynced `set` now writes such a value, under a client id of 53 bits that begins with the date. Ordinary ids have 32 bits. Whoever has seen the value replaces it as usual.
+
+| Option | Outcome |
+|---|---|
+| Repeat the edit if it has lost | Built and undone, as above. |
+| Fix the rivals by their places in the logs | Logs have no common order, and a snapshot ends them. |
+| Postpone every offline `set` | It has the same effect, but only a command that reads that board could send it, and it could still lose beside two relays. |
+| Date every `set` | A later online value would then beat an earlier offline one. But Yjs walks all of a key's values to place one that follows none, so loading would be quadratic. |
+
+**Cost.** The value also replaces one that was written between the command and its going out, which used to happen half the time. Two unsynced values are ordered by their devices' clocks, to the second. An unread first value from a foreign library with random ids of 53 bits can still win. Two devices that make such an edit of one board in the same second share an id once in two million times.
+
+**Tests.** `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read` and `an_offline_edit_replaces_earlier_offline_ones_of_its_own_and_of_others`, in `crates/tessellate/tests/end_to_end/unsent_edits.rs`. The older values have the highest ordinary client id, so they used to win in every run.

@@ -10,4 +10,4 @@
 
 **Test.** "after a restart, a document is not `saved` while an unloaded subdocument has a waiting edit", in `web/tests/spaces.test.ts`.
 
-**Cost.** One small row for each subdocument that was loaded. Work that release 0.6 left in a subdocument counts only once that has been loaded again.
+**Cost.** One small row for each subdocument that was loaded. Work that release 0.6 left in a subdocument has no such row. The upgrade marks it, and it counts for every document of its group that syncs subdocuments, until it is loaded again. `a_subdocument_with_work_of_an_earlier_release_may_lie_in_any_document` shows the mark.

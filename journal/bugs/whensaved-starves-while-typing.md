@@ -10,4 +10,7 @@
 
 **Test.** "whenSaved() and flush() end while later edits keep coming", in `web/tests/saving.test.ts`.
 
-**Cost.** One more call to the host. `whenSaved()` still needs one moment in which the device's disk has all of the document, so edits that outrun the disk draw it out. So do uploads that always overlap.
+**The second fix.** `whenSaved()` still needed one moment in which the disk had all of the document, and all three needed one with no upload. The provider now waits until the disk has reached the edits and calls so far. The ledger lists the streams, then the uploads, then the last edit, each once the kind before has ended.
+`a_wait_ends_although_uploads_always_overlap` and "whenSaved() ends while edits outrun the disk and uploads overlap" show it.
+
+**Cost.** One more call to the host, and up to four messages a second to a page whose edits outrun the disk.

@@ -74,7 +74,7 @@ test('neither a cached copy nor a restore makes Yjs delete formats', async () =>
   assert.deepEqual(origins, ['cache', 'editor', 'restore']);
 });
 
-test('the author of half a surrogate pair is told, and sees what members see', async () => {
+test('an emoji that is inserted in halves stays, and the author of a lone half is told and sees what members see', async () => {
   const outcome = await (
     await alone()
   ).evaluate(async () => {
@@ -83,10 +83,12 @@ test('the author of half a surrogate pair is told, and sees what members see', a
     const type = () => '😀'.split('').forEach((half) => text.insert(text.length, half));
     provider.doc.transact(type);
     type();
+    type();
+    text.insert(0, '😀'.slice(1));
     lib.Y.applyUpdate(copy, await provider.board.export());
     return [text.toJSON(), copy.getText().toJSON(), errors.length];
   });
-  assert.deepEqual(outcome, ['😀\ufffd\ufffd', '😀\ufffd\ufffd', 2]);
+  assert.deepEqual(outcome, ['\ufffd😀😀😀', '\ufffd😀😀😀', 3]);
 });
 
 test('a subdocument stays synced when it is reloaded, and when its provider is replaced', async () => {
@@ -207,4 +209,18 @@ test('half of a surrogate pair in a value is the same for its author, also after
     return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
   });
   assert.equal(own, theirs);
+});
+
+test("half of a surrogate pair in a map's key is the same for its author", { todo: true }, async () => {
+  const [own, theirs] = await (
+    await alone()
+  ).evaluate(async () => {
+    const copy = new lib.Y.Doc();
+    await provider.whenSaved();
+    map.set('Hi 😀'.slice(0, 4), 'first');
+    map.set('Hi 😀'.slice(0, 4), 'second');
+    lib.Y.applyUpdate(copy, await provider.board.export());
+    return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
+  });
+  assert.deepEqual([own, theirs], Array(2).fill('{"Hi \ufffd":"second"}'));
 });

@@ -535,3 +535,76 @@ test('a call just after connect() comes after the edits that waited for that', a
   const state = await bo.page.evaluate(() => String.fromCharCode(...lib.Y.encodeStateAsUpdate(provider.doc)));
   assert.doesNotMatch(state, /password/);
 });
+
+test("another tab's unedited copy keeps nobody from leaving", async () => {
+  const [, bo] = await pair(world, root);
+  await save(bo.page, 'first', 'saved');
+  const copy = await bo.page.evaluate(() => ({
+    board: provider.board.id,
+    state: [...lib.Y.encodeStateAsUpdate(provider.doc)],
+  }));
+  const other = await openTab(bo);
+  await other.evaluate(async ({ board, state }) => {
+    await lib.start();
+    const doc = new lib.Y.Doc();
+    lib.Y.applyUpdate(doc, new Uint8Array(state));
+    new lib.TessellateProvider(client, board, doc, { connect: false });
+    await client.devices();
+  }, copy);
+  await bo.page.evaluate(() => provider.board.leave());
+  await becomes(bo.page, () => provider.access, 'removed');
+});
+
+test('a board with refused work is cleared only once that is discarded', async () => {
+  const [ada, bo] = await pair(world, root);
+  await ada.page.evaluate((user) => provider.board.remove(user), bo.id);
+  await becomes(bo.page, () => provider.access, 'removed');
+  await bo.page.evaluate(() => void map.set('only', 'copy'));
+  await becomes(bo.page, () => provider.saveState, 'refused');
+  const clear = () => provider.board.clear().catch((error: unknown) => (error as TessellateError).code);
+  assert.equal(await bo.page.evaluate(clear), 'refused-work');
+  assert.deepEqual(await bo.page.evaluate(exported), { only: 'copy' });
+  await bo.page.evaluate(() => provider.board.discardRefused());
+  assert.equal(await bo.page.evaluate(clear), undefined);
+});
+
+test("a document is not saved once a subdocument's provider is destroyed with unsent edits", async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const state = await ada.page.evaluate(async () => {
+    const page = map.set('page', new lib.Y.Doc());
+    const inner = new lib.TessellateProvider(client, `${provider.board.id}/${page.guid}`, page);
+    await Promise.all([provider.whenSaved(), inner.whenSaved()]);
+    inner.disconnect();
+    page.getText().insert(0, 'unsent');
+    inner.destroy();
+    return provider.saveState;
+  });
+  assert.equal(state, 'refused');
+});
+
+test('whenSaved() ends while edits outrun the disk and uploads overlap', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  await save(ada.page, 'first', 'saved');
+  ada.line.delayMs = 150;
+  const outcome = await ada.page.evaluate(async () => {
+    // No task passes without an edit, so the page is always ahead of the disk.
+    const { port1, port2 } = new MessageChannel();
+    const type = () => {
+      provider.doc.getText().insert(0, '.');
+      for (const until = performance.now() + 2; performance.now() < until;);
+      port2.postMessage(0);
+    };
+    port1.onmessage = () => setTimeout(type);
+    const upload = () => void provider.board.addAttachment(new Uint8Array(100));
+    [type, type, type, upload].forEach((start) => start());
+    const uploading = setInterval(upload, 100);
+    const wait = provider.whenSaved().then(() => 'ended');
+    const outcome = await Promise.race([wait, new Promise((resolve) => setTimeout(resolve, 30_000))]);
+    clearInterval(uploading);
+    port1.close();
+    return outcome;
+  });
+  assert.equal(outcome, 'ended');
+});

@@ -105,6 +105,7 @@ impl Error {
             Error::TooLarge { .. } => Code::TooLarge,
             Error::UnknownEdit | Error::NoSuchAttachment => Code::NotFound,
             Error::Interrupted => Code::Interrupted,
+            Error::HoldsWork => Code::RefusedWork,
             Error::AlreadySetUp => Code::HasDevice,
             Error::NotSetUp => Code::NoDevice,
             Error::WrongStorageKey => Code::WrongKey,

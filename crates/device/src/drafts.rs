@@ -103,6 +103,10 @@ impl Drafts {
     }
 
     /// The board of each unfinished one.
+    pub fn topics(&self) -> impl Iterator<Item = Topic> {
+        self.unfinished.keys().copied()
+    }
+
     pub fn boards(&self) -> impl Iterator<Item = BoardId> {
         self.unfinished.keys().filter_map(Topic::board)
     }

@@ -16,6 +16,8 @@ pub enum Error {
     NoSuchAttachment,
     #[error("the device stopped before it had all of the attachment, so none of it was added")]
     Interrupted,
+    #[error("this is the only copy of some refused work; discard that first")]
+    HoldsWork,
     #[error("the store already holds a device")]
     AlreadySetUp,
     #[error("the store holds no device")]

@@ -247,7 +247,7 @@ pub struct BoardStatus {
     pub refused: usize,
     /// Those of the refused edits that [may be saved](crate::Device::may_be_saved) all the same.
     pub may_be_saved: usize,
-    /// Own attachments that were refused, until the device may write again or they are discarded.
+    /// Own attachments and named versions that were refused, until the device may write again or they are discarded.
     pub refused_attachments: usize,
 }
 

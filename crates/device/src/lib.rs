@@ -58,7 +58,8 @@ pub use document::YrsDocument;
 #[doc(hidden)]
 pub use document::fold as fold_updates;
 pub use document::{
-    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, VersionId, merge_updates,
+    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Outranking, Showing, VersionId,
+    merge_updates,
 };
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;

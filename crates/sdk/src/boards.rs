@@ -132,15 +132,19 @@ impl Group {
 
     /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.
     pub async fn flush_attachments(&self) -> Result<()> {
-        let outcome = |status: BoardStatus| match status.refused_attachments {
-            0 => Ok((status.unsaved_attachments + status.unfinished_attachments == 0).then_some(())),
-            _ => Err(Error::AttachmentRefused),
-        };
         // One board's refusal must not cut the wait for the others short.
         let mut flushed = Ok(());
         for id in self.boards_with_work()? {
-            flushed = flushed
-                .and(self.client.shared.wait_for(|state| outcome(state.device.board_status(id))).await);
+            let mut wait = WorkSoFar::on(id);
+            let mut has_ended = |device: &Core| {
+                let status = device.board_status(id);
+                status.unsaved_attachments + status.unfinished_attachments == 0
+                    || device.have_uploads_ended(&mut wait)
+            };
+            self.client.shared.wait_for(|state| Ok(has_ended(&state.device).then_some(()))).await?;
+            if self.client.board_status(id)?.refused_attachments > 0 {
+                flushed = Err(Error::AttachmentRefused);
+            }
         }
         flushed
     }

@@ -120,7 +120,8 @@ impl Group {
         self.change(Change::Delete)
     }
 
-    /// Erases a group that was left or deleted from this device: its boards, attachments, refused edits and keys.
+    /// Erases a group that was left or deleted from this device: its boards, attachments and keys.
+    /// It fails while the device holds refused work, until [`Group::discard_refused`].
     /// Drop each [`Board`](crate::Board) first. They leave the store's files moments later, and before the client has closed.
     pub fn clear(&self) -> Result<()> {
         self.client.shared.act(|state| {

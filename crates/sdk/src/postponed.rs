@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::{MapKey, Postponed};
+use tessellate_device::{MapKey, Outranking, Postponed};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Board, BoardId, Client, Error, Result};
@@ -40,6 +40,10 @@ impl Board {
             }
             made => made.map(|()| None),
         }
+    }
+
+    pub fn outranking_client(&self, key: MapKey) -> Result<Option<Outranking>> {
+        self.shared().act(|state| Ok(state.device.outranking_client(self.id(), key)))
     }
 
     pub fn supersede_postponed(&self, key: MapKey) -> Result<()> {

@@ -1,6 +1,7 @@
 import { type SubmitEvent, useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate } from 'tessellate-sync';
 
+import { clearBoard } from './clearing';
 import { Changes, useWaiting } from './Changes';
 import { colourOf } from './colours';
 import { Devices } from './Devices';
@@ -106,7 +107,7 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
         <Confirm
           label="Clear"
           question={isOnlyCopy ? 'Erase the only copy?' : 'Erase this copy?'}
-          onConfirm={() => run(() => client.board(id).clear())}
+          onConfirm={() => run(() => clearBoard(client, id))}
         />
       )}
       <Problem>{error}</Problem>

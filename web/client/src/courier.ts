@@ -8,10 +8,11 @@ import * as Y from 'yjs';
 import { agreedStateVector, noteAgreement } from './agreement.js';
 import { encodeState } from './codec.js';
 import { TessellateError } from './errors.js';
+import { HalfPairs } from './half-pairs.js';
 import { OwnEdits } from './own-edits.js';
 import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
 import type { Tab } from './tab.js';
-import { hasChanged, replaceHalfPairs } from './transactions.js';
+import { hasChanged } from './transactions.js';
 import type { BoardId, SaveState } from './types.js';
 
 const HALF_PAIR = 'an edit inserted half of a surrogate pair, which Yjs can only send as U+FFFD';
@@ -36,8 +37,11 @@ export class Courier {
   view: string | undefined;
 
   private readonly edits: OwnEdits;
+  private readonly halfPairs: HalfPairs;
   private hostStateVector: Uint8Array | undefined;
   private sequence = 0;
+  /** How often that has started again. */
+  private openings = 0;
   /** The last message that may have carried work of the app's, and not only what the board had given. */
   private lastOwn = 0;
   /** The document may hold something that the host was never sent. */
@@ -62,6 +66,7 @@ export class Courier {
     private readonly recipient: Recipient,
   ) {
     this.hasUnsent = doc.store.clients.size > 0;
+    this.halfPairs = new HalfPairs(doc);
     this.edits = new OwnEdits(doc, origin, {
       handleUpdate: (update, transaction) => this.send(update, transaction),
       handleMissed: () => {
@@ -93,6 +98,20 @@ export class Courier {
   /** The document has been changed since {@link leaveDocument}. */
   get hasMissedEdits(): boolean {
     return !!this.laterTransaction && hasChanged(this.laterTransaction);
+  }
+
+  /** Returns a test of whether the device's disk has all that the document holds now, whatever it gains later. */
+  markStored(): () => boolean {
+    const areCallsStored = this.tab.markStored(this.board);
+    let mark: { opening: number; sequence: number } | undefined;
+    return () => {
+      if (['local', 'saved'].includes(this.saveState)) return true;
+      const isAllSent = !this.hasUnsent && !this.edits.areUnreported && !this.hasUnsendable;
+      if (mark?.opening !== this.openings)
+        mark =
+          isAllSent && this.hostStateVector ? { opening: this.openings, sequence: this.sequence } : undefined;
+      return !!mark && this.through >= mark.sequence && areCallsStored();
+    };
   }
 
   /** Starts a new view. Edits of the last one that the host has not confirmed are stored first. */
@@ -180,6 +199,11 @@ export class Courier {
     return true;
   }
 
+  private async tellIfUnsent(view: string): Promise<void> {
+    if (!this.hasLeftDocument) await this.compare().catch(() => undefined);
+    this.tab.send({ type: 'unsent', view, hasUnsent: this.hasUnsent });
+  }
+
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
   private async handOver(): Promise<void> {
     const contents = this.hasUnconfirmed && !this.isDropped && this.encode(undefined);
@@ -192,6 +216,7 @@ export class Courier {
   private open(view: string): void {
     this.hasUnsent ||= this.through < this.lastOwn;
     this.sequence = this.lastOwn = 0;
+    this.openings++;
     this.state = this.hostStateVector = undefined;
     const stateVector = this.isConnected ? Y.encodeStateVector(this.doc) : undefined;
     this.tab.send({
@@ -215,6 +240,7 @@ export class Courier {
       this.noteUnsent();
       this.compare().catch(() => undefined);
     }
+    if (message.type === 'compare') void this.tellIfUnsent(message.view);
     if (message.type === 'opened') {
       this.hostStateVector = message.stateVector;
       this.catchUp();
@@ -234,7 +260,7 @@ export class Courier {
     const [{ view }, isApplied] = [this, !transaction.local];
     if (view && this.hostStateVector) {
       this.tab.send({ type: 'edit', view, update, isApplied, sequence: (this.lastOwn = ++this.sequence) });
-      this.adoptEncoding(update, transaction.beforeState.get(this.doc.clientID));
+      this.adoptEncoding(update, transaction.beforeState.get(this.doc.clientID), transaction.origin);
     } else {
       this.noteUnsent();
     }
@@ -251,8 +277,8 @@ export class Courier {
     this.adoptEncoding(contents.update);
   }
 
-  private adoptEncoding(sent: Uint8Array, start?: number): void {
-    if (replaceHalfPairs(this.doc, sent, start))
+  private adoptEncoding(sent: Uint8Array, start?: number, origin?: unknown): void {
+    if (this.halfPairs.adopt(sent, start, origin))
       this.recipient.handleError(new TessellateError('invalid', HALF_PAIR));
   }
 

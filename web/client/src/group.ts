@@ -94,7 +94,8 @@ export abstract class Group {
   }
 
   /**
-   * Erases a group that was left or deleted from this device, its boards and refused edits included, and from the list.
+   * Erases a group that was left or deleted from this device, with its boards, and from the list. It rejects with
+   * `refused-work` until refused edits and attachments have been discarded.
    * In Node.js no file has it afterwards. A browser is made to compact its files, and may still keep some of it.
    */
   async clear(): Promise<void> {

@@ -120,6 +120,8 @@ export type ToView = { view: string } &
     | { type: 'reset' }
     /** To a view that only follows the save state: its document may hold refused edits that the device has erased. */
     | { type: 'discarded' }
+    /** To such a view too: the page finds out whether the device has all of its document, and answers with `unsent`. */
+    | { type: 'compare' }
     /** The host takes nothing more from the view. */
     | { type: 'dropped' }
     | ({ type: 'error' } & Failure)

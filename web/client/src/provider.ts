@@ -10,7 +10,7 @@ import { TessellateError, errorOf } from './errors.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { StrandedSubdocuments, type Subdocuments, giveOwnClientId } from './subdocuments.js';
+import { StrandedSubdocuments, type Subdocuments, giveOwnClientId, watchersOf } from './subdocuments.js';
 import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
@@ -148,6 +148,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return !this.courier.isConnected && this.saveState === 'saving';
   }
 
+  /** @internal */
+  markStored(): () => boolean {
+    const [own, inner] = [this.courier.markStored(), this.inner?.markStored()];
+    return () => own() && (inner?.() ?? true);
+  }
+
   /**
    * Destroys it, and resolves once its work is saved. Refused work may yet be, or be discarded.
    * @internal
@@ -184,19 +190,20 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       if (this.courier.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
       if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
       let [isAsked, isSaved] = [false, false];
+      const isStored = this.markStored();
       const end = () => {
         isSaved = true;
         this.endWaits();
       };
       this.waits.add(() => {
         const [state, { closedBy }] = [this.saveState, this.client.tab];
-        if (state === 'local' && !isAsked) {
+        if (!isAsked && (state === 'local' || (state === 'saving' && isStored()))) {
           isAsked = true;
           // The device has every edit so far, and later ones may keep the state from ever being `saved`.
           // The state also tells of any failure.
           this.client.tab.call('flushBoard', this.board.id, !!this.inner).then(end, () => undefined);
         }
-        if (state === 'saved' || isSaved) resolve();
+        if (state === 'saved' || (isSaved && state !== 'refused')) resolve();
         else if (state === 'refused') reject(new TessellateError('refused-work', 'some edits were refused'));
         else if (closedBy) reject(closedBy);
         else if (this.hasGivenUp) reject(new TessellateError('unsaved', UNSENT));
@@ -248,6 +255,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.endWaits();
     this.endPresence();
     this.subdocuments.destroy();
+    // The documents around a subdocument take over its unsent edits, as they would a later one.
+    if (this.courier.hasGivenUp && !this.doc.isDestroyed && !this.outer)
+      for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);

@@ -71,7 +71,7 @@ export abstract class Subdocuments {
   }
 
   /** The subdocument is new here, or has been loaded or edited. */
-  protected abstract notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void;
+  abstract notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void;
 
   /** It has gone, or has got a provider. */
   protected abstract forget(subdoc: Y.Doc): void;
@@ -145,7 +145,7 @@ export class StrandedSubdocuments extends Subdocuments {
     super.destroy();
   }
 
-  protected notice(subdoc: Y.Doc, isEdited: boolean): void {
+  notice(subdoc: Y.Doc, isEdited: boolean): void {
     if (!isEdited || hasProvider(subdoc) || this.stranded.has(subdoc)) return;
     this.stranded.add(subdoc);
     // The app may be about to give it a provider, or to listen to a new one.

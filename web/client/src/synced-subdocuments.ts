@@ -47,6 +47,17 @@ export class SyncedSubdocuments extends Subdocuments {
     return worseOf(own, worseOf(this.worst?.state ?? own, this.due.size > 0 ? 'saving' : own));
   }
 
+  /** Returns a test of whether the disk has their edits so far. */
+  markStored(): () => boolean {
+    let tests: (() => boolean)[] | undefined;
+    return () => {
+      if (this.due.size === 0)
+        tests ??= [...this.leaving, ...this.providers.values()].map((one) => one.markStored());
+      tests = tests?.filter((isStored) => !isStored());
+      return tests?.length === 0;
+    };
+  }
+
   /** It changes nothing while another is still as far from saved, which spares a look at them all. */
   handleSaveState(changed: TessellateProvider): void {
     const { provider, state } = this.worst ?? {};
@@ -122,7 +133,7 @@ export class DelegatedSubdocuments extends Subdocuments {
       if (outer instanceof SyncedSubdocuments) outer.notice(this.doc, true, true);
   }
 
-  protected notice(): void {}
+  notice(): void {}
 
   protected forget(): void {}
 }

@@ -136,6 +136,20 @@ export class Tab {
     );
   }
 
+  /** Returns a test of whether the work that has been handed over for the board so far is on disk. */
+  markStored(board: BoardId): () => boolean {
+    const calls = [...this.calls].filter(
+      ([, { request }]) => STORING.has(request.method) && request.args[0] === board,
+    );
+    const reads = [...this.reading].filter(([, one]) => one.board === board);
+    return () =>
+      !(
+        this.hasLostWork ||
+        calls.some(([id]) => this.calls.has(id)) ||
+        reads.some(([work]) => this.reading.has(work))
+      );
+  }
+
   get isReadingStream(): boolean {
     return [...this.reading.values()].some(({ mayStall }) => mayStall);
   }

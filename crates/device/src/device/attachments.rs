@@ -65,7 +65,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// How much of an attachment is saved, from 0 to 1. `None` if it was refused, or the device no longer has it.
     pub fn saved_share(&self, id: BoardId, blob: BlobId) -> Option<f64> {
-        let is_refused = self.outbox.refused_attachments(id).any(|refused| refused == blob);
+        let is_refused = self.outbox.is_refused(id, blob);
         (!is_refused && blob::is_stored(&self.core.context.rows, Topic::Blob(id, blob)))
             .then(|| self.outbox.saved_share(Topic::Blob(id, blob)))
     }

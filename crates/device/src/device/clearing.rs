@@ -3,6 +3,7 @@
 use tessellate_wire::GroupId;
 
 use super::Device;
+use crate::membership::Status;
 use crate::rows::Table;
 use crate::{Document, Error, Store};
 
@@ -12,9 +13,15 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.keys_of_cached_attachments()
     }
 
-    /// Erases the boards, their attachments, refused edits and keys, and takes the group off the list.
-    /// The user must have left it or been removed, or it must have been deleted.
+    /// Erases the boards, their attachments and keys, and takes the group off the list. The user must have left it or
+    /// been removed, or it must have been deleted. Its refused work must have been discarded.
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
+        let status = self.core.membership.group(group).map(|info| info.status);
+        if matches!(status, None | Some(Status::Removed | Status::Deleted))
+            && self.boards_with_work(group).into_iter().any(|id| self.work_on(id).has_work())
+        {
+            return Err(Error::HoldsWork);
+        }
         self.core.membership.clear_group(&mut self.core.context, group)?;
         for board in self.boards_with_work(group) {
             self.close_board(board);

@@ -5,29 +5,37 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_wire::{BoardId, BoardKey, GroupId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Topic};
 
 use super::Device;
 use crate::document::Catalogue;
 use crate::membership::Status;
+use crate::outbox::Upload;
 use crate::rows::Table;
-use crate::{BoardStatus, Document, EditId, Store};
+use crate::{BoardStatus, Document, EditId, Store, blob};
 
-/// A wait for a board's work, which later edits do not draw out.
+/// A wait for a board's work, which later edits and uploads do not draw out.
 pub struct WorkSoFar {
     board: BoardId,
-    /// Those may end in an edit, so they come first.
-    awaits_uploads: bool,
-    last_edit: Option<EditId>,
+    stage: Stage,
+}
+
+/// Each kind of work may end in one of the next kind, so that is listed only then.
+enum Stage {
+    Start,
+    Streams(Vec<Topic>),
+    Uploads(Vec<Topic>),
+    /// With the last of them.
+    Edits(Option<EditId>),
 }
 
 impl WorkSoFar {
     pub fn on(board: BoardId) -> WorkSoFar {
-        WorkSoFar { board, awaits_uploads: true, last_edit: None }
+        WorkSoFar { board, stage: Stage::Start }
     }
 
     pub fn edits_on(board: BoardId) -> WorkSoFar {
-        WorkSoFar { awaits_uploads: false, ..WorkSoFar::on(board) }
+        WorkSoFar { board, stage: Stage::Edits(None) }
     }
 }
 
@@ -81,21 +89,49 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Whether the board, or own work on it, is still on its way to being saved. `status` is the board's.
     pub fn is_saving(&self, id: BoardId, status: &BoardStatus) -> bool {
-        status.unsaved_work() > 0
-            || self.core.membership.group(id.group).is_some_and(|info| info.status == Status::Creating)
+        status.unsaved_work() > 0 || self.is_creating(id)
     }
 
     /// Whether that work is saved or refused. Ask again after each turn.
     pub fn has_ended(&self, wait: &mut WorkSoFar) -> bool {
-        let (id, work) = (wait.board, self.work_on(wait.board));
-        wait.awaits_uploads &= self.is_saving(id, &BoardStatus { unsaved: 0, ..work });
-        if wait.awaits_uploads {
+        let (id, unsaved) = (wait.board, self.work_on(wait.board).unsaved);
+        let (true, Stage::Edits(last)) = (self.have_uploads_ended(wait), &mut wait.stage) else {
             return false;
-        }
-        wait.last_edit =
-            wait.last_edit.or_else(|| self.last_unsaved_edit(id).filter(|_| !self.owes_titles(id)));
+        };
+        *last = last.or_else(|| self.last_unsaved_edit(id).filter(|_| !self.owes_titles(id)));
         let is_past = |last| self.outbox.unsaved_edits(id).all(|(edits, _)| !edits.contains(last));
-        work.unsaved == 0 || wait.last_edit.is_some_and(is_past)
+        unsaved == 0 || last.is_some_and(is_past)
+    }
+
+    /// The same for all but its edits.
+    pub fn have_uploads_ended(&self, wait: &mut WorkSoFar) -> bool {
+        let id = wait.board;
+        let is_unsaved = |topic: &Topic| self.outbox.upload(*topic) != Upload::Ended;
+        if let Stage::Start = wait.stage {
+            wait.stage =
+                Stage::Streams(self.drafts.topics().filter(|topic| topic.board() == Some(id)).collect());
+        }
+        if matches!(&wait.stage, Stage::Streams(all) if !self.drafts.topics().any(|topic| all.contains(&topic)))
+        {
+            let uploads = self.outbox.topics_of(id).filter(|topic| matches!(topic, Topic::Blob(..)));
+            let own = uploads.filter(|topic| blob::is_stored(&self.core.context.rows, *topic));
+            wait.stage = Stage::Uploads(own.collect());
+        }
+        if let Stage::Uploads(all) = &wait.stage {
+            let is_uploading = all.iter().any(is_unsaved) || self.checks.doubted_boards().any(|it| it == id);
+            if (!is_uploading || self.is_uninvited(id))
+                && !(self.postponed_counts.contains_key(&id)
+                    || self.has_undated_copy(id)
+                    || self.is_creating(id))
+            {
+                wait.stage = Stage::Edits(None);
+            }
+        }
+        matches!(wait.stage, Stage::Edits(_))
+    }
+
+    fn is_creating(&self, id: BoardId) -> bool {
+        self.core.membership.group(id.group).is_some_and(|info| info.status == Status::Creating)
     }
 
     /// It is saved only once all earlier ones are.
@@ -128,7 +164,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Remembers that a subdocument lies in the document of `outer`, at any depth. Call it before editing that.
     pub fn note_subdocument(&mut self, outer: BoardKey, inner: BoardId) {
-        let mut outers = self.outers_of(inner);
+        let mut outers = self.outers_of(inner).unwrap_or_default();
         if outers.insert(outer) {
             self.core.context.rows.put(Table::Outers.of_board(inner), &outers);
         }
@@ -137,10 +173,14 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Those of the board's noted subdocuments that have unsaved or refused work.
     pub fn subdocuments_with_work(&self, outer: BoardId) -> BTreeSet<BoardId> {
         let others = self.ledger_boards().filter(|id| id.group == outer.group && *id != outer);
-        others.filter(|id| self.work_on(*id).has_work() && self.outers_of(*id).contains(&outer.key)).collect()
+        let may_lie_in = |outers: BTreeSet<BoardKey>| outers.is_empty() || outers.contains(&outer.key);
+        others
+            .filter(|id| self.work_on(*id).has_work() && self.outers_of(*id).is_some_and(may_lie_in))
+            .collect()
     }
 
-    fn outers_of(&self, inner: BoardId) -> BTreeSet<BoardKey> {
-        self.core.context.rows.get(&Table::Outers.of_board(inner)).unwrap_or_default()
+    /// Empty if an earlier release has left work in it, and noted none. It may then lie in any.
+    fn outers_of(&self, inner: BoardId) -> Option<BTreeSet<BoardKey>> {
+        self.core.context.rows.get(&Table::Outers.of_board(inner))
     }
 }

@@ -8,13 +8,15 @@
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{BoardId, Hash, StreamId};
-use yrs::{Map, ReadTxn, Transact, TransactionMut, WriteTxn};
+use yrs::updates::decoder::Decode;
+use yrs::{Map, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
 use crate::rows::Table;
 use crate::{
-    BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Store, YrsDocument,
+    BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Outranking, Store,
+    YrsDocument,
 };
 
 /// The board's map of the ids of those that have been made, or replaced by an edit that has.
@@ -77,7 +79,10 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn make_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<(), Error> {
         self.check_writable(id)?;
         let (board, due) = self.due_among(id, ready)?;
-        self.mark_as_made(id, &board, &due, |change| due.iter().for_each(|it| it.edit.apply(change)))?;
+        let clients = Vec::from_iter(due.iter().map(|it| self.outranking_client(id, it.edit.map_key())));
+        self.mark_as_made(id, &board, &due, |change| {
+            due.iter().zip(clients).for_each(|(it, client)| it.edit.apply_as(change, client))
+        })?;
         // An edit that is not needed, or a deletion that finds nothing, may rest on another's unsaved edit.
         if due.len() < ready.len() || due.iter().any(|it| it.edit.value.is_none()) {
             self.apply_difference(id, None)?;
@@ -208,10 +213,25 @@ impl KeyEdit {
     }
 
     pub fn apply(&self, transaction: &mut TransactionMut) {
+        self.apply_as(transaction, None);
+    }
+
+    /// The value of an [outranking client](Device::outranking_client) follows no other, and so also beats unread ones.
+    pub fn apply_as(&self, transaction: &mut TransactionMut, client: Option<Outranking>) {
         let map = transaction.get_or_insert_map(self.map.as_str());
-        match &self.value {
-            Some(value) => _ = map.insert(transaction, self.key.as_str(), value.as_str()),
-            None => _ = map.remove(transaction, &self.key),
+        match (&self.value, client) {
+            (None, _) => _ = map.remove(transaction, &self.key),
+            (Some(value), None) => _ = map.insert(transaction, self.key.as_str(), value.as_str()),
+            (Some(_), Some(Outranking { client, knows_key })) => {
+                // This shows the author of the last value that it was seen, so that it does not repeat its edit.
+                if knows_key {
+                    map.insert(transaction, self.key.as_str(), "");
+                }
+                let ((), update) = YrsDocument::new(client).edit(|alone| self.apply(alone));
+                let update =
+                    Update::decode_v1(&update.expect("it has set a key")).expect("yrs has encoded it");
+                transaction.apply_update(update).expect("it builds on nothing");
+            }
         }
     }
 }

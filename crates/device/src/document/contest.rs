@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{Detail, Parent};
 use super::ids::{Id, IdSet, Ids};
-use super::reader::Reader;
+use super::reader::{MAX_CLIENT, Reader};
 use super::state::BoardState;
 use super::union::Union;
+
+/// What a date in seconds leaves of a client's 53 bits.
+const CLIENTS_PER_S: u64 = 1 << 21;
 
 /// A key of one of the document's root maps.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -26,6 +29,14 @@ pub enum KeyOutcome {
     Lost,
     /// It loses if undecided edits turn out to count.
     Contested(Contest),
+}
+
+/// See [`BoardState::outranking_client`].
+#[derive(Debug, Clone, Copy)]
+pub struct Outranking {
+    pub client: u64,
+    /// The board has a value of the key, if only a deleted one.
+    pub knows_key: bool,
 }
 
 /// What it takes to tell later whether an edit has lost to undecided ones.
@@ -72,6 +83,17 @@ impl BoardState {
                 winner,
             })
         })
+    }
+
+    /// A Yjs client whose value of the key beats those that the board has, and older ones that it has yet to read.
+    /// Of values that follow no other, Yjs keeps the highest client's. Ordinary clients have 32 bits, and these
+    /// begin with their date. `None` if the key has a value with no room above it.
+    pub fn outranking_client(&self, key: MapKey, unix_s: u64, random: u64) -> Option<Outranking> {
+        let above_known = self.values_of(key, &[]).ids.runs().map(|ids| ids.client + 1).max();
+        let least = unix_s.checked_mul(CLIENTS_PER_S)?.max(above_known.unwrap_or(0)).max(1 << 32);
+        let client = least.checked_add(random % CLIENTS_PER_S)?;
+        (client <= MAX_CLIENT && self.clock_of(client) == 0)
+            .then_some(Outranking { client, knows_key: above_known.is_some() })
     }
 
     /// Whether one of the rivals has won, and nobody has replaced or deleted it, or replaced the own edit.

@@ -37,7 +37,7 @@ use bytes::Bytes;
 
 pub use catalogue::VersionId;
 pub(crate) use catalogue::{Catalogue, Entry};
-pub use contest::{Contest, KeyOutcome, MapKey};
+pub use contest::{Contest, KeyOutcome, MapKey, Outranking};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;

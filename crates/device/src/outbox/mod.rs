@@ -552,7 +552,7 @@ impl Outbox {
             let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
             if is_saved
                 && !was_saved
-                && !self.refused_attachments(board).any(|refused| refused == blob)
+                && !self.is_refused(board, blob)
                 && blob::is_own_attachment(&core.context.rows, topic)
             {
                 core.context.emit(Event::AttachmentSaved { board, blob });

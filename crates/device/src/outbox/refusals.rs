@@ -167,5 +167,8 @@ impl Outbox {
                 Cargo::Record(encode(&Record::Proof(Arc::unwrap_or_clone(proof))).into()),
             );
         }
+        for change in refused.iter().flat_map(|update| Catalogue::in_update(update)) {
+            self.set_versions_aside(core, board, change);
+        }
     }
 }

@@ -8,6 +8,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Errand, Standing};
+use crate::document::Catalogue;
 use crate::rows::{Rows, Table, or_default};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditState, Edits, Event, Store, blob};
@@ -104,11 +105,22 @@ impl Outbox {
             (aside.edits, aside.may_be_saved) =
                 (aside.edits - edit.outstanding(), aside.may_be_saved - edit.outstanding());
             context.emit(Event::Edits { board, edits, state: EditState::Saved });
+            for (blob, entry) in Catalogue::in_update(&edit.update).unwrap_or_default().versions {
+                if entry.is_uploaded && aside.uploads.remove(&blob) {
+                    context.rows.delete(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
+                }
+            }
         }
     }
 
+    /// With the blobs of named versions.
     pub fn refused_attachments(&self, board: BoardId) -> impl Iterator<Item = BlobId> {
         self.set_aside.get(&board).into_iter().flat_map(|aside| aside.uploads.iter().copied())
+    }
+
+    /// Of an attachment or a version.
+    pub fn is_refused(&self, board: BoardId, blob: BlobId) -> bool {
+        self.set_aside.get(&board).is_some_and(|aside| aside.uploads.contains(&blob))
     }
 
     pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {
@@ -136,8 +148,9 @@ impl Outbox {
     }
 
     pub fn drop_refused_attachments<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
-        for (topic, _) in self.take_refused_uploads(rows, board) {
-            blob::delete(rows, topic);
+        for blob in Vec::from_iter(self.refused_attachments(board)) {
+            self.forget_refused_upload(rows, board, blob);
+            blob::delete(rows, Topic::Blob(board, blob));
         }
     }
 
@@ -159,22 +172,54 @@ impl Outbox {
         context.emit(Event::AttachmentRefused { board, blob });
     }
 
+    /// Keeps the named versions that a refused edit or a draft names, each with all that `change` says.
+    pub fn set_versions_aside<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, change: Catalogue) {
+        for (blob, entry) in change.versions.iter().filter(|(_, entry)| entry.name.is_some()) {
+            let (topic, rows) = (Topic::Blob(board, *blob), &mut core.context.rows);
+            // The edit may only repeat another's version, or this one may have been given up since.
+            let is_own =
+                entry.name.as_ref().is_some_and(|(_, maker)| *maker == core.membership.identity().user());
+            let is_draft = rows.get_bytes(&Table::VersionDraft.of_topic(topic)).is_some();
+            if !((is_own || is_draft) && blob::is_stored(rows, topic)) {
+                continue;
+            }
+            let mut kept = self.refused_version(rows, board, *blob);
+            kept.merge(change.clone());
+            rows.put(Table::RefusedUpload.of_topic(topic), &kept);
+            rows.delete(Table::VersionDraft.of_topic(topic));
+            core.unlist_attachment(topic);
+            self.abandon_upload(&mut core.context, board, *blob);
+            self.set_aside.entry(board).or_default().uploads.insert(*blob);
+        }
+    }
+
+    /// What the board's catalogue has to be told of it.
+    pub fn refused_version<S: Store>(&self, rows: &Rows<S>, board: BoardId, blob: BlobId) -> Catalogue {
+        rows.get(&Table::RefusedUpload.of_topic(Topic::Blob(board, blob))).unwrap_or_default()
+    }
+
     /// The edit that names an attachment may count, and other members then wait for it.
     pub(super) fn resume_uploads<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
         if self.refused_attachments(board).next().is_none() || core.standing(board.group) != Standing::Writer
         {
             return;
         }
-        for (topic, chunks) in self.take_refused_uploads(&mut core.context.rows, board) {
+        for blob in Vec::from_iter(self.refused_attachments(board)) {
+            let topic = Topic::Blob(board, blob);
+            if topic.is_version() {
+                core.context.agenda.touch(topic);
+                continue;
+            }
+            let chunks: Vec<Cargo> =
+                core.context.rows.get(&Table::RefusedUpload.of_topic(topic)).unwrap_or_default();
+            self.forget_refused_upload(&mut core.context.rows, board, blob);
             for chunk in chunks {
                 // A chunk's row has its index for a number.
                 let Cargo::Chunk { index, .. } = chunk else { continue };
                 core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk);
                 self.enqueue(&mut core.context, topic, index, chunk);
             }
-            if let Topic::Blob(_, blob) = topic {
-                core.context.errands.push_back(Errand::Reattach(board, blob));
-            }
+            core.context.errands.push_back(Errand::Reattach(board, blob));
         }
     }
 
@@ -191,17 +236,10 @@ impl Outbox {
         }
     }
 
-    fn take_refused_uploads<S: Store>(
-        &mut self,
-        rows: &mut Rows<S>,
-        board: BoardId,
-    ) -> Vec<(Topic, Vec<Cargo>)> {
-        let blobs = self.set_aside.get_mut(&board).map(|aside| std::mem::take(&mut aside.uploads));
-        let take = |topic| {
-            let chunks = rows.get(&Table::RefusedUpload.of_topic(topic)).unwrap_or_default();
-            rows.delete(Table::RefusedUpload.of_topic(topic));
-            (topic, chunks)
-        };
-        blobs.into_iter().flatten().map(|blob| Topic::Blob(board, blob)).map(take).collect()
+    /// It is no longer reported. Its content stays.
+    pub fn forget_refused_upload<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, blob: BlobId) {
+        if self.set_aside.get_mut(&board).is_some_and(|aside| aside.uploads.remove(&blob)) {
+            rows.delete(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
+        }
     }
 }

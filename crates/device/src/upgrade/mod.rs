@@ -2,9 +2,12 @@
 
 mod charter;
 
-use tessellate_wire::Topic;
+use std::collections::BTreeSet;
 
-use crate::rows::{Rows, Table, without_checksum};
+use tessellate_wire::{BoardKey, Topic};
+
+use crate::device::spaces::is_subdocument;
+use crate::rows::{Rows, Table, parse_numbered, without_checksum};
 use crate::{Error, Store, StoreError, blob, is_chunk_key};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
@@ -47,6 +50,7 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
         delete_merged_edits(rows);
         charter::convert(rows);
     }
+    note_subdocuments(rows);
     rows.set_version(STORE_VERSION);
     Ok(())
 }
@@ -76,5 +80,37 @@ fn delete_merged_edits(rows: &mut Rows<impl Store>) {
     for key in rows.keys(&Table::Scarce.key()) {
         Topic::from_key(&key[1..]).into_iter().for_each(|topic| blob::delete(rows, topic));
         rows.delete(key);
+    }
+}
+
+/// Release 0.6 did not store in which documents a subdocument lies, so its work counts for all until it is loaded.
+fn note_subdocuments(rows: &mut Rows<impl Store>) {
+    let numbered = [Table::Outbox, Table::Refused].into_iter().flat_map(|table| rows.keys(&table.key()));
+    let uploads =
+        rows.keys(&Table::RefusedUpload.key()).into_iter().filter_map(|key| Topic::from_key(&key[1..]));
+    let topics = numbered.filter_map(|key| Some(parse_numbered(&key)?.0)).chain(uploads);
+    for board in BTreeSet::from_iter(topics.filter_map(|topic| topic.board())) {
+        if is_subdocument(board.key) {
+            rows.put(Table::Outers.of_board(board), &BTreeSet::<BoardKey>::new());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::GroupId;
+
+    use super::*;
+    use crate::{MemoryStore, subdocument_board};
+
+    #[test]
+    fn a_subdocument_with_work_of_an_earlier_release_may_lie_in_any_document() {
+        let (mut rows, group) = (Rows::new(MemoryStore::default()), GroupId([1; 32]));
+        let page = subdocument_board(group, "page");
+        for board in [page, group.first_board(), group.index()] {
+            rows.put(Table::Outbox.numbered(Topic::Board(board), 0), &());
+        }
+        convert(&mut rows, WITH_FRAGMENTS).unwrap();
+        assert_eq!(rows.of_boards(Table::Outers, group), [(page, BTreeSet::<BoardKey>::new())]);
     }
 }

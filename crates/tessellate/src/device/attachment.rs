@@ -15,7 +15,7 @@ use tessellate_sdk::{BlobId, Board, BoardId, Error, MAX_BLOB_BYTES, Pending, Pie
 
 use super::board::{entries, save};
 use super::salvage::Wanted;
-use super::session::{Session, is_outside, print_unless_failed};
+use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
 use crate::output::{self, Format};
 
 const MAP: &str = "attachments";
@@ -63,7 +63,7 @@ impl Command {
         match self {
             Command::Add { board_id, file } => add(session, board_id, &file).await,
             Command::Get { board_id, attachment, output } => {
-                get(session, board_id, attachment, output.as_deref()).await
+                get(session, board_id, attachment, output.as_deref()).await.map_err(as_unconfirmed)
             }
             Command::List { board_id, format } => session.report(board_id, |board| list(board, format)).await,
             Command::Remove { board_id, attachment } => remove(session, board_id, attachment).await,

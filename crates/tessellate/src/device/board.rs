@@ -172,9 +172,9 @@ pub fn key_edit(key: String, value: Option<String>) -> KeyEdit {
 
 /// Also returns its update.
 fn make(board: &Board, edit: &KeyEdit) -> Result<(Option<EditId>, Vec<u8>), Error> {
-    let mut update = Vec::new();
+    let (mut update, client) = (Vec::new(), board.outranking_client(edit.map_key())?);
     let made = board.edit(|transaction| {
-        edit.apply(transaction);
+        edit.apply_as(transaction, client);
         update = transaction.encode_update_v1();
     })?;
     Ok((made, update))

@@ -1,10 +1,15 @@
 //! The device's own changes to groups and devices.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tessellate_sdk::{Asked, Change, ChangeInfo, Connectivity};
 
-use super::session::{Session, print_unless_failed};
+use super::session::{NotConfirmed, Session, print_own_copy};
 use crate::output::{self, Format};
+
+/// How long the command tries to reach a relay, before it prints what the device knows.
+const REACH_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct List {
@@ -22,7 +27,7 @@ impl List {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let is_waiting = session.client.changes()?.iter().any(|info| info.outcome.is_none());
         let synced = if is_waiting { learn_outcomes(session).await } else { Ok(()) };
-        print_unless_failed(synced, || self.print(session))
+        print_own_copy(synced, || self.print(session))
     }
 
     fn print(&self, session: &Session) -> anyhow::Result<()> {
@@ -37,12 +42,17 @@ impl List {
 /// Without a majority no change can end, so there is nothing to wait for.
 async fn learn_outcomes(session: &Session) -> anyhow::Result<()> {
     let (client, mut events) = (&session.client, session.client.events());
+    let mut until = tokio::time::Instant::now() + REACH_WITHIN;
     let cut_off = async {
-        while !matches!(client.connectivity()?, Connectivity::CutOff { .. }) {
-            _ = events.recv().await;
+        loop {
+            let is_late = tokio::time::timeout_at(until, events.recv()).await.is_err();
+            match client.connectivity()? {
+                Connectivity::CutOff { .. } => return Ok(false),
+                Connectivity::Offline if is_late => return Ok(false),
+                _ if is_late => until += REACH_WITHIN,
+                _ => {}
+            }
         }
-        output::note("note: too few relays are in reach to tell whether waiting changes have ended");
-        Ok(())
     };
     let synced = async {
         for info in client.changes()?.iter().filter(|info| info.outcome.is_none()) {
@@ -52,13 +62,15 @@ async fn learn_outcomes(session: &Session) -> anyhow::Result<()> {
                 None => _ = client.outcome(info.id).await,
             }
         }
-        Ok(())
+        Ok(true)
     };
-    session
+    let is_known = session
         .confirm(async {
             tokio::select! { ended = synced => ended, ended = cut_off => ended }
         })
-        .await
+        .await?;
+    let cause = "too few relays are in reach to tell whether waiting changes have ended";
+    if is_known { Ok(()) } else { Err(NotConfirmed(cause.into()).into()) }
 }
 
 fn row(info: &ChangeInfo) -> Value {

@@ -32,7 +32,7 @@ pub enum Command {
     Whoami(SessionArguments),
     /// Join groups, and send every edit and change that is waiting
     Sync(SessionArguments),
-    /// List the changes that are waiting on this device, without waiting for the relays
+    /// List the changes that are waiting on this device
     Changes(WithSession<changes::List>),
     /// Link, list and revoke the user's devices
     Device(Family<account::DeviceCommand>),

@@ -9,7 +9,7 @@ use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{Board, BoardId, Version, VersionId, document_of};
 
 use super::board::{confirm_saved, entries_after, print_entries};
-use super::session::{NotConfirmed, Session, print_unless_failed};
+use super::session::{NotConfirmed, Session, as_unconfirmed, print_unless_failed};
 use crate::output::{self, Format};
 
 #[derive(Subcommand)]
@@ -66,9 +66,7 @@ impl Command {
                 session.report(board_id, |board| output::lines(list(board.versions()?, format))).await
             }
             Command::ShowVersion { named, format, output } => {
-                let board = session.prepare_to_read(named.board_id).await?;
-                named.look_for(session, &board).await?;
-                let update = session.confirm(board.version(named.id)).await?;
+                let update = named.fetch(session).await.map_err(as_unconfirmed)?;
                 match output {
                     Some(file) => output::bytes(&update, Some(&file)),
                     None => print_entries(entries_after(&document_of(update)?.transact(), &[])?, format),
@@ -102,6 +100,12 @@ impl Named {
         let board = session.prepare_board(self.board_id).await?;
         self.look_for(session, &board).await.map_err(as_unchanged)?;
         Ok(board)
+    }
+
+    async fn fetch(&self, session: &Session) -> anyhow::Result<Vec<u8>> {
+        let board = session.prepare_to_read(self.board_id).await?;
+        self.look_for(session, &board).await?;
+        session.confirm(board.version(self.id)).await
     }
 
     /// Only a majority shows that there is no such version.

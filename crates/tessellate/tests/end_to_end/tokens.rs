@@ -105,10 +105,14 @@ fn a_home_whose_token_has_expired_still_shows_its_board() {
     let group = alice.group_with(&[]);
     alice.set(&group, "goal", "ship");
     let path = relays.path("alice").join("federation.toml");
+    let attachment = alice.ok(&["attachment", "add", &group, path.to_str().unwrap()]);
+    let version = alice.ok(&["board", "save-version", &group, "First"]);
     let mut file: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
     file["token"] = operator(&relays.cluster.dir, "token --keys maker.keys --valid-for 1").expect(0).into();
     std::fs::write(path, file.to_string()).unwrap();
     std::thread::sleep(Duration::from_secs(3));
     alice.unconfirmed(&["sync"]);
     assert!(alice.unconfirmed(&["board", "show", &group]).contains("ship"));
+    alice.run(&["attachment", "get", &group, &attachment]).expect(3);
+    alice.run(&["board", "show-version", &group, &version]).expect(3);
 }

@@ -265,9 +265,14 @@ fn a_refused_edit_whose_board_an_earlier_release_has_emptied_is_exported_after_a
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     alice.set(&group, "price", "100");
-    bob.board(&group);
+    // Unlike the value of an offline `board set`, this one cannot be shown without the last.
+    let file = relays.path("edit").display().to_string();
+    bob.ok(&["board", "export", &group, "--yjs", "--output", &file]);
+    let edited = tessellate_sdk::document_of(std::fs::read(&file).unwrap()).unwrap();
+    edited.get_or_insert_map("board").insert(&mut edited.transact_mut(), "price", "5");
+    std::fs::write(&file, edited.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
     relays.kill(0..5);
-    bob.unconfirmed(&["board", "set", &group, "price", "5"]);
+    bob.unconfirmed(&["board", "import", &group, &file]);
     relays.restart(0..5);
     alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
     relays.wait_until_repaired();

@@ -12,7 +12,7 @@ fn set_offline(home: &Home, group: &str, key: &str, value: &str) {
 
 const KEYS: [&str; 2] = ["0", "1"];
 
-/// Bob replaces values of Alice's that he has not read. Yjs lets hers win, since they have the highest client id.
+/// Bob replaces values of Alice's that he has not read. Hers have the highest of the ordinary client ids.
 fn set_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
     bob.board(group);
     let older = Doc::with_client_id(u32::MAX.into());
@@ -38,7 +38,6 @@ fn save_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) 
 }
 
 #[test]
-#[should_panic(expected = "an older value has won")]
 fn an_offline_edit_replaces_an_older_value_that_its_device_had_not_read() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
@@ -50,6 +49,24 @@ fn an_offline_edit_replaces_an_older_value_that_its_device_had_not_read() {
     alice.set(&group, "0", "later");
     bob.ok(&["sync"]);
     assert_eq!(alice.board(&group)["0"], "later");
+}
+
+#[test]
+fn an_offline_edit_replaces_earlier_offline_ones_of_its_own_and_of_others() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    alice.set(&group, "key", "base");
+    bob.board(&group);
+    relays.kill(0..5);
+    set_offline(&alice, &group, "key", "hers");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    ["1", "2", "3"].iter().for_each(|value| set_offline(&bob, &group, "key", value));
+    set_offline(&bob, &group, "gone", "soon");
+    bob.run(&["board", "unset", &group, "gone", "--timeout", "0.2"]).expect(3);
+    relays.restart(0..5);
+    [&alice, &bob].iter().for_each(|home| _ = home.ok(&["sync"]));
+    [&alice, &bob].iter().for_each(|home| assert_eq!(home.board(&group), json!({ "key": "3" })));
 }
 
 #[test]

@@ -62,11 +62,14 @@ fn the_command_line_lists_waiting_changes_and_prints_a_link_again() {
     relays.kill(2..5);
     let link = ann.unconfirmed(&["invite", "create", &group]);
     ann.unconfirmed(&["group", "rename", &group, "Later"]);
-    let waiting = ann.json(&["changes"]);
+    let changes = |options: &[&str]| -> serde_json::Value {
+        ann.run(&[&["changes", "--json"], options].concat()).expect(3).parse().unwrap()
+    };
+    let waiting = changes(&[]);
     assert_eq!((&waiting[1]["change"], &waiting[1]["group"]), (&json!("group rename Later"), &json!(group)));
-    assert_eq!(ann.json(&["changes"]), waiting);
-    assert_ne!(ann.json(&["changes", "--dismiss"]), waiting);
-    assert_eq!(ann.json(&["changes", "--all"]), waiting);
+    assert_eq!(changes(&[]), waiting);
+    assert_ne!(changes(&["--dismiss"]), waiting);
+    assert_eq!(changes(&["--all"]), waiting);
 
     relays.restart(2..5);
     ann.ok(&["sync"]);

@@ -4,6 +4,7 @@ import { useState } from 'react';
 import type { BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
+import { clearBoard } from '../clearing';
 import { useAction, useLive } from '../hooks';
 import { Confirm, Problem } from '../parts';
 import { FinishRecovery } from '../RecoveryKey';
@@ -57,7 +58,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const gap =
     GAPS[freshness] ??
     (isJoining && 'This device has yet to be let in. Any other member who is online can do that.');
-  const clear = () => run(() => board.clear().then(() => location.replace('#/')));
+  const clear = () => run(() => clearBoard(session.client, board.id).then(() => location.replace('#/')));
   const restore = async () => {
     const copy = await storeOldImagesAgain(board, doc, await board.export({ ownCopy: true }));
     // On connecting, the device looks whether the board now has all that was refused.

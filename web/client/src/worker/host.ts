@@ -29,6 +29,11 @@ const AFTER_EDITS = new Set<keyof Calls>([
   'restoreVersion',
 ]);
 
+/** These fail while any tab's document holds edits that the device lacks, so all tabs are asked first. */
+const AFTER_ANSWERS = new Set<keyof Calls>(['stopWriting', 'hasUnsaved']);
+/** A frozen tab never answers, and is then taken to hold some. */
+const ANSWER_WITHIN_MS = 5000;
+
 /** What the host needs of the worker that it runs in. */
 export interface Surroundings {
   /** The line to the worker's own tab. */
@@ -49,6 +54,8 @@ interface Guest {
   life: AbortController;
   /** Its calls that wait for its edits. Later ones keep their place behind them. */
   callsAfterEdits: number;
+  /** Set while they also wait for other tabs' answers. */
+  asking?: ReturnType<typeof setTimeout>;
 }
 
 export class Host {
@@ -249,9 +256,13 @@ export class Host {
 
   private async answerInOrder(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
     const areEditsComing = () => [...tab.views].some(([view, board]) => board.expectsEditsOf(view));
-    if (AFTER_EDITS.has(call.method) && (tab.callsAfterEdits > 0 || areEditsComing())) {
+    const asksTabs = AFTER_ANSWERS.has(call.method);
+    if (asksTabs) this.askAboutUnsent(tab);
+    const mustWait = () =>
+      areEditsComing() || (!!tab.asking && [...this.boards.values()].some((board) => board.awaitsAnswers));
+    if ((asksTabs || AFTER_EDITS.has(call.method)) && (tab.callsAfterEdits > 0 || mustWait())) {
       tab.callsAfterEdits++;
-      await this.driver.until(() => !areEditsComing() || undefined);
+      await this.driver.until(() => !mustWait() || undefined);
       // The store may have to load the call's board again.
       const handle = () => {
         tab.callsAfterEdits--;
@@ -261,6 +272,15 @@ export class Host {
     } else {
       await this.answer(tab, call);
     }
+  }
+
+  private askAboutUnsent(tab: Guest): void {
+    for (const board of this.boards.values()) board.askAboutUnsent();
+    clearTimeout(tab.asking);
+    tab.asking = setTimeout(() => {
+      tab.asking = undefined;
+      this.driver.requestTurn();
+    }, ANSWER_WITHIN_MS);
   }
 
   private async answer(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {

@@ -16,6 +16,8 @@ export const EMPTY_UPDATE_BYTES = 2;
 /** A smaller copy of a board costs little to send again, so it is stored at once. */
 const LARGE_COPY_BYTES = 64 << 10;
 const LONGEST_HOLD_MS = 30_000;
+/** How often a page whose edits outrun the disk hears how far that has come. */
+const TELL_EVERY_MS = 250;
 const REUSED_IDS =
   'the board has other content under the ids of an edit, since two documents have shared a clientID';
 
@@ -51,12 +53,16 @@ interface View {
   wasReset?: boolean;
   /** Its document has edits that the core has yet to get. */
   hasUnsent?: boolean;
+  /** It has been asked whether that is still so. */
+  isComparing?: boolean;
   hasUnsendable?: boolean;
   coversSubdocuments?: boolean;
   presence?: Uint8Array;
   /** Its awareness state is past the limit, and the page has been told. */
   isPresenceRefused?: boolean;
   told?: ViewState;
+  /** When it last heard that more of its edits are stored. */
+  toldAtMs: number;
 }
 
 export class OpenBoard {
@@ -93,12 +99,34 @@ export class OpenBoard {
     return !!view?.owesCatchUp && !!view.hasUnsent && !view.held && !view.hasUnsendable;
   }
 
+  /** A document that was filled before it had a provider may hold only what the device has. */
+  askAboutUnsent(): void {
+    for (const view of this.views.values()) {
+      view.isComparing = view.hasUnsent;
+      if (view.hasUnsent && !view.isLive) view.send({ type: 'compare', view: view.id });
+    }
+  }
+
+  /** A live view answers with its catch-up. */
+  get awaitsAnswers(): boolean {
+    return [...this.views.values()].some((view) => view.isComparing && view.hasUnsent && !view.held);
+  }
+
   get isBusy(): boolean {
     return this.storing + this.reads > 0;
   }
 
   addView({ view: id, stateVector, outermost }: FromView & { type: 'open' }, send: Send): void {
-    const view: View = { id, send, isLive: !!stateVector, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
+    const view: View = {
+      id,
+      send,
+      isLive: !!stateVector,
+      unsent: [],
+      unsentBytes: 0,
+      taken: 0,
+      stored: 0,
+      toldAtMs: 0,
+    };
     view.coversSubdocuments = this.placeUnder(outermost);
     this.views.set(id, view);
     this.isActive = true;
@@ -117,7 +145,7 @@ export class OpenBoard {
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
     } else if (message.type === 'unsent') {
-      view.hasUnsent = message.hasUnsent;
+      [view.hasUnsent, view.isComparing] = [message.hasUnsent, false];
     } else if (message.type === 'unsendable') {
       view.hasUnsendable = message.hasUnsendable;
     } else if (message.type === 'catch-up' && this.mayBeOthers(message)) {
@@ -158,6 +186,7 @@ export class OpenBoard {
       const state = this.stateOf(view, status);
       if (updates.length > 0 || JSON.stringify(state) !== JSON.stringify(view.told))
         view.send({ type: 'progress', view: id, updates, state });
+      if (state.through !== view.told?.through) view.toldAtMs = performance.now();
       view.told = state;
     }
   }
@@ -530,9 +559,12 @@ export class OpenBoard {
     if (view.isRefused) return state('refused', stored);
     if (view.owesCatchUp) return state('saving', stored);
     if (covered.some(({ refused }) => refused)) return state('refused', stored);
-    if (!covered.some(({ saving }) => saving)) return state('saved', taken);
+    const isSaved = !covered.some(({ saving }) => saving);
+    if (isSaved && this.driver.disk.lackOfRoom) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
-    if (stored < taken && told && told.through < taken) return state(told.saveState, told.through);
+    if (stored < taken && told && told.through < taken && performance.now() < view.toldAtMs + TELL_EVERY_MS)
+      return state(told.saveState, told.through);
+    if (isSaved) return state('saved', Math.max(stored, told?.through ?? 0));
     return state(this.storing > 0 || covered.some(({ receiving }) => receiving) ? 'saving' : 'local', stored);
   }
 }

@@ -30,6 +30,10 @@ pub fn subdocument_board(group: GroupId, guid: &str) -> BoardId {
     BoardId { group, key: BoardKey(key) }
 }
 
+pub(crate) fn is_subdocument(key: BoardKey) -> bool {
+    key.0[0] == UNLISTED && key != BoardKey::INDEX
+}
+
 pub(super) fn is_listable(key: BoardKey) -> bool {
     key != BoardKey::FIRST && key.0[0] != UNLISTED
 }

@@ -14,8 +14,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Drops the device's copy of a blob that an edit has released, unless something may need it.
     pub(in crate::device) fn drop_spent(&mut self, id: BoardId, blob: BlobId) {
         let topic = Topic::Blob(id, blob);
-        let is_upload = self.outbox.is_uploading(id, blob)
-            || self.outbox.refused_attachments(id).any(|refused| refused == blob);
+        let is_upload = self.outbox.is_uploading(id, blob) || self.outbox.is_refused(id, blob);
         let is_scarce = is_upload && blob::is_stored(&self.core.context.rows, topic);
         if (is_scarce || self.downloads.contains_key(&topic)) && self.catalogue(id).keeps(&blob) {
             return;
@@ -36,6 +35,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Call it when the board has become synced.
     pub(super) fn review_uploads(&mut self, id: BoardId) {
+        self.review_refused_versions(id);
         let mut blobs = self.doubtful_uploads.remove(&id).unwrap_or_default();
         // A restart forgets the doubts.
         let uploads = self.outbox.topics_of(id).filter_map(|topic| match topic {
@@ -59,6 +59,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     self.refused_versions.insert(entry.id);
                     self.end_version(id, blob);
                 }
+                None if topic.is_version() && self.outbox.is_refused(id, blob) => {}
                 None if is_released && !catalogue.keeps(&blob) && !self.has_undated_copy(id) => {
                     blob::delete(&mut self.core.context.rows, topic);
                     self.core.context.agenda.touch(topic);

@@ -108,7 +108,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.unsaved_versions(id) + usize::from(self.has_undated_copy(id))
     }
 
-    pub(super) fn has_undated_copy(&self, id: BoardId) -> bool {
+    pub(in crate::device) fn has_undated_copy(&self, id: BoardId) -> bool {
         self.boards.get(&id).is_some_and(|board| board.undated_copy.is_some())
     }
 
@@ -117,6 +117,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let topic = Topic::Blob(id, blob);
         let (rows, key) = (&self.core.context.rows, Table::VersionDraft.of_topic(topic));
         let Some(entry): Option<Entry> = rows.get(&key) else {
+            if self.outbox.is_refused(id, blob) {
+                return self.resume_version(id, blob);
+            }
             // A download shares the room of attachments.
             if !self.outbox.is_uploading(id, blob)
                 && blob::is_stored(rows, topic)
@@ -127,6 +130,13 @@ impl<S: Store, D: Document> Device<S, D> {
             return;
         };
         match (self.core.standing(id.group), self.outbox.upload(topic)) {
+            (Standing::Reader | Standing::Out, _) if entry.name.is_some() => {
+                return self.outbox.set_versions_aside(
+                    &mut self.core,
+                    id,
+                    Catalogue::of_version(blob, entry),
+                );
+            }
             (Standing::Reader | Standing::Out, _) => return self.drop_draft(id, blob),
             (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
             (Standing::Writer, Upload::Refused) => return self.doubt_upload(id, blob),
@@ -174,7 +184,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// The edit that announces it also makes the `change`.
-    fn begin_upload(
+    pub(super) fn begin_upload(
         &mut self,
         id: BoardId,
         epoch: u64,
@@ -203,6 +213,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn drop_draft(&mut self, id: BoardId, blob: BlobId) {
         self.core.context.rows.delete(Table::VersionDraft.of_topic(Topic::Blob(id, blob)));
         self.outbox.abandon_upload(&mut self.core.context, id, blob);
+        self.outbox.forget_refused_upload(&mut self.core.context.rows, id, blob);
         blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
     }
 

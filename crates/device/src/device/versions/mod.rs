@@ -4,6 +4,7 @@ mod attachments;
 mod automatic;
 mod giving_up;
 mod making;
+mod refused;
 
 use std::collections::BTreeMap;
 

@@ -66,6 +66,8 @@ fn a_dismissed_user_keeps_its_unsent_work_on_every_board_until_it_clears_the_gro
 
     world.close(bob, boards[0]);
     world.close(bob, group);
+    assert!(world.act(bob, |core| core.clear_group(group)).is_err());
+    world.act(bob, |core| core.boards_with_work(group).into_iter().for_each(|id| core.discard_refused(id)));
     world.act(bob, |core| core.clear_group(group)).unwrap();
     world.run_for(ms(60_000));
     assert_eq!(world.device(bob).boards_with_refused_work().count(), 0);

@@ -3,13 +3,15 @@
 //! The author is destroyed the moment that the call says that all is saved. A member that was away must then get the work.
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{KeyEdit, Postponed, VersionId, WorkSoFar, subdocument_board};
+use tessellate_device::{Error, KeyEdit, Postponed, VersionId, WorkSoFar, subdocument_board};
 use tessellate_sim::{Dev, World, nth_board, relay};
 use tessellate_wire::{BlobId, BoardId, GroupId};
 
 use super::{noise, seconds, set_role};
 use crate::{await_key, team};
 
+const BOARDS: [fn(GroupId) -> BoardId; 3] =
+    [|group| group.first_board(), |group| nth_board(group, 1), |group| subdocument_board(group, "page")];
 const KEY: &str = "the key";
 const FILE: &[u8] = &[7; 100_000];
 
@@ -225,15 +227,13 @@ fn play(kind: Kind, board_of: fn(GroupId) -> BoardId, state: State, call: Call) 
 }
 
 fn play_all(kind: Kind) {
-    let boards: [fn(GroupId) -> BoardId; 3] =
-        [|group| group.first_board(), |group| nth_board(group, 1), |group| subdocument_board(group, "page")];
     // A stream ends with its app, and its call has not returned.
     let states = [State::Open, State::Closed, State::Restarted];
     for state in &states[..if kind == Kind::Stream { 2 } else { 3 }] {
         for call in [Call::Status, Call::Flush, Call::SignOut, Call::Leave, Call::Demotion] {
-            // A refused import of another's edit leaves no own work to keep. A version has a test of its own.
-            if !(call == Call::Demotion && matches!(kind, Kind::Found | Kind::Version)) {
-                boards.into_iter().for_each(|board_of| play(kind, board_of, *state, call));
+            // A refused import of another's edit leaves no own work to keep.
+            if !(call == Call::Demotion && kind == Kind::Found) {
+                BOARDS.into_iter().for_each(|board_of| play(kind, board_of, *state, call));
             }
         }
     }
@@ -280,7 +280,40 @@ fn no_call_loses_a_version() {
 }
 
 #[test]
-#[should_panic(expected = "the work is forgotten")]
-fn a_version_outlasts_a_demotion() {
-    play(Kind::Version, |group| group.first_board(), State::Open, Call::Demotion);
+fn a_version_outlasts_a_demotion_with_its_attachments() {
+    let mut scene = Scene::new(|group| group.first_board());
+    let (author, reader, board) = (scene.author, scene.reader, scene.board);
+    let all_saved = |world: &mut World| !world.device(author).has_unsaved_work();
+    let file = scene.world.act(author, |core| core.add_attachment(board, FILE)).unwrap();
+    scene.world.run_until("the file is saved", all_saved);
+    let version = scene.make(Kind::Version);
+    scene.demote_and_promote();
+    scene.world.act(author, |core| core.remove_attachment(board, file)).unwrap();
+    scene.world.run_until("all is saved", all_saved);
+    scene.world.destroy(author);
+    scene.expect_at_reader(version);
+    assert!(scene.world.read_range(reader, board, file, 0..u64::MAX).unwrap() == FILE);
+}
+
+#[test]
+fn a_clear_erases_no_work_that_has_not_been_discarded() {
+    use Kind::*;
+    for kind in [Edit, LargeEdit, Postponed, Attachment, Title, Version] {
+        for board_of in BOARDS {
+            let mut scene = Scene::new(board_of);
+            scene.make(kind);
+            let Scene { mut world, admin, author, board, .. } = scene;
+            world.commit(admin, board.group, Change::Remove { user: world.user(author) });
+            world.run_for(seconds(1));
+            world.heal();
+            world.run_until("the author knows", |world| world.device(author).check_writable(board).is_err());
+            world.run_for(seconds(1));
+            let cleared = world.act(author, |core| core.clear_group(board.group));
+            assert_eq!(cleared, Err(Error::HoldsWork), "{kind:?} on {board:?}");
+            for id in world.device(author).boards_with_work(board.group) {
+                world.act(author, |core| core.discard_refused(id));
+            }
+            assert_eq!(world.act(author, |core| core.clear_group(board.group)), Ok(()), "{kind:?}");
+        }
+    }
 }

@@ -117,3 +117,20 @@ fn an_upload_that_found_the_window_full_goes_out_when_a_quota_stops_the_other() 
     world.act(ann, |core| core.add_attachment(other, b"file")).unwrap();
     assert!(world.run_within(seconds(3), |world| world.device(ann).board_status(other).unsaved_work() == 0));
 }
+
+#[test]
+fn a_wait_ends_although_uploads_always_overlap() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    let board = group.first_board();
+    let first = world.act(ann, |core| core.add_attachment(board, &[1; 100_000])).unwrap();
+    let mut wait = tessellate_device::WorkSoFar::on(board);
+    let has_ended = (0..200).any(|_| {
+        world.act(ann, |core| core.add_attachment(board, &[2; 100])).unwrap();
+        world.run_for(tessellate_sim::ms(10));
+        assert!(world.device(ann).board_status(board).unsaved_attachments > 0);
+        world.device(ann).has_ended(&mut wait)
+    });
+    assert!(has_ended, "later uploads draw the wait out");
+    assert_eq!(world.device(ann).saved_share(board, first), Some(1.0));
+}

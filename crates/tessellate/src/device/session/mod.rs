@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use tessellate_sdk::{
     Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
 };
@@ -394,5 +394,6 @@ async fn sync_and_flush_all(client: &Client) -> Result<(), Error> {
         Err(Error::NotMember) => Ok(()),
         synced => synced,
     });
-    try_join_all(syncs).await.map(drop)
+    // One group's failure must not cut the others short.
+    join_all(syncs).await.into_iter().collect()
 }
