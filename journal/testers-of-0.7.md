@@ -136,7 +136,7 @@ Three testers of the fixes judged these by reading.
 
 No tester's report covers these later changes:
 
-- `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read` and two tests of gathered votes are expected to fail since their fixes were undone. The first has fixed client ids, so that it fails in every run.
+- Two tests of gathered votes are expected to fail since their fixes were undone.
 - The script of hidden votes [was changed](bugs/relays-that-lack-only-the-value.md) to hide them.
 
 ## Next steps
@@ -145,16 +145,12 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 ### Seen once or twice
 
-- After a crash, Chromium and Firefox each lacked an own edit while offline that had been called `local` or `saved`. It came back online. `stateOf` can say `saved` before the disk has it.
-- Destroying a subdocument's disconnected provider with unsent edits left the outer one `saved`.
-- Around a restart of all five relays, a synced list lacked a saved board whose title seems to have been refused. See `seek_proof` in `device/spaces/checks.rs`.
 - Past the allowance, `device rename` exited with 0, and another device did not see the name. Raising `user_bytes_per_month` freed nobody, since the debt is stored as time.
 - Dropping the app's "Download my copy" file on a board left out its notes.
 - A paste of 1.2 MB at 2 Mbit/s took 10 s to arrive, against 5.5 s on 0.6.0, and `synced` was false for 6 s. By reading, the app would then give up a restore.
 - After `connect()` and `remove()`, an edit in the same tick reached the removed member, on both releases. No promise is known to forbid that.
 - A viewer got a needless `reset` after a removal.
 - In Firefox, a download that did not fit left 3 MB of a quota of 20, and its rejection had no `code`.
-- A mistyped id of a further board made a new board, with exit code 0.
 - A second change of token keys stalled the package for 20 s. `Renewal::retries` seems not to be reset by getting online.
 - With two relays half cut off, single commands took up to 35 s on an overloaded machine.
 - A PROXY v2 `LOCAL` header with a family and no addresses was refused.
@@ -163,15 +159,13 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 ### Seen only in the simulator
 
-- Two stale relays can save an edit before its device has carried the missing epochs there, if they take it before their heads reach the device.
 - `a_starved_node_signs_no_receipt_that_covers_nothing` failed for some commits with `TESSELLATE_SIM_FOUND_ALONE=1`. It passes again only since timing shifted, and is not traced.
 - Seeds 181029571, 182007889 and 906007973 are not traced. 1,709 fresh seeds passed, 509 of them with liars, but not on the final code.
 
 ### From reading
 
 - A revocation may be called refused and still take effect (`send_revocation`, read on 0.6.0).
-- A stored board with a damaged row forgets what an unsaved edit waits for. The package's `saved` does not wait for another's unsaved copy of preloaded content.
-- `Full::rename` misses `Ending::places` and `Posted::place`.
+- The package's `saved` does not wait for another's unsaved copy of preloaded content.
 - A start that fails after `take_vouched_shards` uses up the vouch silently.
 - The proof of a current disk is named after `listen.trunks`, so a folder from just before a change of port should boot as current.
 - On 0.6.0, `apply --gone` for an heir that got no shard first finishes the plan, so the healthy owner should lose its votes.

@@ -16,3 +16,6 @@ This bug is open, and needs a new feature.
 A writer that makes a true id and never uploads it would still be waited for. That part [cannot hold](../../docs/guarantees.md#what-cannot-hold).
 
 **Test.** `an_id_that_nobody_has_made_is_no_attachment` in `crates/sim/tests/edits/swapped_blobs.rs` is expected to fail.
+
+**Why no fix reaches today's groups.** Any 32 bytes may be the id of an attachment on a member's device that is offline. Relays and the asking device hold the same in both cases, so a call that ends would deny some true attachments.
+A check digit would catch mistyped ids, and needs no new format if the author tries salts until the hash has it. But it could be enforced only in a group that no earlier release has ever written to, which a roster does not record. That is not built.

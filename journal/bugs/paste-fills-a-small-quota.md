@@ -17,3 +17,12 @@ A cure probably needs a relay to refuse a paste by its whole size at the first f
 That would also cover a paste of under 768 KiB, whose fragments are smaller and count as ordinary edits.
 
 Finer steps for blobs too broke two scripts, which put attachments past the quota while the count lags.
+
+## Two more tries
+
+| Try | Outcome |
+|---|---|
+| The patch, with every record of over 8 KiB taken for a fragment | The paste still took all room. |
+| [A reserve](paste-fills-a-small-quota-reserve.patch) of a sixteenth for small edits, which counts what those have drawn and not what the group holds | The script passed under all four quotas, since no miscount matters to it. |
+
+Both failed `a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns` and `so_does_one_whose_edits_of_many_closed_boards_wait_for_room`. Those require that a group which has overshot a small quota refuses a small edit, and the reserve does not tell that group from one that a paste has filled.

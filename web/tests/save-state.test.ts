@@ -30,10 +30,20 @@ test("an edit is not called saved before the device's disk has it", async () => 
     board.endTurn();
     return told?.saveState === 'saved' ? told.through : 0;
   };
-  board.addView({ type: 'open', view: 'view', board: 'board', stateVector: update, outermost: undefined }, (message) => {
-    if ('state' in message) told = message.state;
+  board.addView(
+    { type: 'open', view: 'view', board: 'board', stateVector: update, outermost: undefined },
+    (message) => {
+      if ('state' in message) told = message.state;
+    },
+  );
+  board.receive({
+    type: 'catch-up',
+    view: 'view',
+    sequence: 1,
+    update,
+    unchecked: update,
+    keepsHistory: false,
   });
-  board.receive({ type: 'catch-up', view: 'view', sequence: 1, update, unchecked: update, keepsHistory: false });
   board.receive({ type: 'edit', view: 'view', sequence: 2, update, isApplied: false });
   assert.equal(await savedThrough(), 0);
   writes.forEach((end) => end());

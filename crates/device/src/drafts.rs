@@ -16,11 +16,16 @@ use crate::rows::{Rows, Table};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{Error, Store};
 
+/// A store that has to load chunks is asked for this many at once.
+const HASHED_TOGETHER: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct Drafts {
     unfinished: Map<Topic, Draft>,
     /// By blob, while some of its chunks have yet to enter the outbox.
     trees: Map<Topic, (Name, Tree)>,
+    /// By blob: the hashes of the chunks so far, of an attachment that is about to be uploaded again.
+    rehashed: Map<Topic, Vec<Hash>>,
 }
 
 #[derive(Default)]
@@ -83,12 +88,66 @@ impl Drafts {
         let blob = name.id(tree.root());
         let topic = Topic::Blob(board, blob);
         context.rows.put(Table::Draft.of_topic(topic), &id);
-        context.rows.put(Table::Draft.numbered(topic, 0), &(name, tree.leaves()));
         blob::mark_whole(&mut context.rows, topic, tree.leaves().len(), Some(name));
+        self.upload(core, outbox, topic, name, tree);
+        Ok(blob)
+    }
+
+    /// Uploads a stored attachment that relays have lost, whoever added it. Returns false while the store loads it.
+    pub fn upload_again<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        board: BoardId,
+        blob: BlobId,
+    ) -> bool {
+        let (topic, rows) = (Topic::Blob(board, blob), &mut core.context.rows);
+        let mut leaves = self.rehashed.remove(&topic).unwrap_or_default();
+        let Some((count, name)) = blob::name_of(rows, topic).filter(|_| !outbox.is_uploading(board, blob))
+        else {
+            return true;
+        };
+        while (leaves.len() as u64) < count {
+            let keys = Vec::from_iter(
+                (leaves.len() as u64..count)
+                    .take(HASHED_TOGETHER)
+                    .map(|index| blob::chunk_key(rows, topic, index)),
+            );
+            if keys.iter().filter(|key| !rows.is_at_hand(key)).count() > 0 {
+                self.rehashed.insert(topic, leaves);
+                return false;
+            }
+            for key in keys {
+                let Some(data) = rows.get_bytes(&key) else {
+                    // It is damaged, and another member may have it.
+                    blob::delete(rows, topic);
+                    return true;
+                };
+                leaves.push(leaf(&data));
+            }
+        }
+        let tree = Tree::new(leaves);
+        if name.id(tree.root()).bytes().starts_with(blob.bytes()) {
+            core.unlist_attachment(topic);
+            self.upload(core, outbox, topic, name, tree);
+        }
+        true
+    }
+
+    fn upload<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        topic: Topic,
+        name: Name,
+        tree: Tree,
+    ) {
         let first = cargo(core, &name, &tree, 0);
         outbox.push(&mut core.context, topic, first);
-        self.trees.insert(topic, (name, tree));
-        Ok(blob)
+        if tree.leaves().len() > 1 {
+            core.context.rows.put(Table::Draft.numbered(topic, 0), &(name, tree.leaves()));
+            self.trees.insert(topic, (name, tree));
+        }
     }
 
     pub fn abandon<S: Store>(&mut self, rows: &mut Rows<S>, draft: Topic) {
@@ -102,11 +161,12 @@ impl Drafts {
         self.unfinished.retain(|topic, _| topic.group() != Some(group));
     }
 
-    /// The board of each unfinished one.
+    /// Those of the unfinished ones.
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
         self.unfinished.keys().copied()
     }
 
+    /// The board of each unfinished one.
     pub fn boards(&self) -> impl Iterator<Item = BoardId> {
         self.unfinished.keys().filter_map(Topic::board)
     }

@@ -11,6 +11,7 @@ use super::echoes::Echoes;
 use super::interim;
 use super::journal::Journal;
 use super::kept::Kept;
+use super::lost_premises;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, StreamKey, Unchecked, stream_of};
 use super::residue::{Residue, leaves_residue};
@@ -61,6 +62,8 @@ pub(super) struct Content<D> {
     /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
     has_broken_document: bool,
     pub holds_lost_edits: bool,
+    /// See [`lost_premises`].
+    pub has_lost_premises: bool,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -119,6 +122,9 @@ impl<D: Document> Content<D> {
         else {
             tracing::warn!(?board, "the stored board is damaged, and will be fetched again");
             Journal::erase(&mut core.context.rows, board);
+            if outbox.held_back(board).is_some() {
+                core.context.rows.put(lost_premises::key(board), &());
+            }
             return Content::load_behind(core, outbox, board, document, interim);
         };
         let echoes = Echoes::load(&core.context.rows, core.id, board);
@@ -144,6 +150,7 @@ impl<D: Document> Content<D> {
             is_caught_up: false,
             has_broken_document: false,
             holds_lost_edits: core.context.rows.get_bytes(&Table::LostEdits.of_board(board)).is_some(),
+            has_lost_premises: core.context.rows.get_bytes(&lost_premises::key(board)).is_some(),
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -433,6 +440,9 @@ impl<D: Document> Content<D> {
 
     /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+        if self.has_lost_premises {
+            return;
+        }
         // A rebuild has forgotten the records that they waited for.
         if self.premises.has_waiting() && self.interim.is_some() {
             if core.standing(self.board.group) != Standing::Writer {

@@ -93,6 +93,7 @@ impl<D: Document> Full<D> {
         self.content.echoes.rename(renaming);
         self.content.replica.rename(renaming);
         self.content.skipped.rename(renaming);
+        self.recovering.rename(renaming);
         self.snapshotting.restart_fold();
     }
 
@@ -130,6 +131,7 @@ impl<D: Document> Full<D> {
         if feed.is_caught_up() {
             self.content.residue.handle_caught_up(&mut core.context, &self.content.echoes, &feed.cursor);
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
+            self.content.find_lost_premises(core, outbox, witnesses.is_synced);
         }
         self.content.advance_premises(core, outbox, feed);
         if witnesses.is_asking() {

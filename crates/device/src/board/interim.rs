@@ -57,6 +57,20 @@ pub(crate) fn mark_to_shed<'a, S: Store>(
     }
 }
 
+/// Takes the mark off updates that have turned out to be saved. Those still refused may repeat their deletions.
+pub(crate) fn spare_from_shedding<S: Store>(rows: &mut Rows<S>, board: BoardId, updates: &[Bytes]) {
+    if !updates.is_empty()
+        && is_marked(rows, board)
+        && let Some(mut shed) = marked_to_shed(rows, board)
+    {
+        shed.remove(updates);
+        shed.add(
+            RefusedEdit::all(rows, board).iter().filter(|it| it.edits.count > 0).map(|it| &it.update[..]),
+        );
+        rows.put(Table::Tainted.of_board(board), &shed);
+    }
+}
+
 /// The board without its refused edits, if it may hold any.
 pub(crate) fn without_shed<S: Store>(
     rows: &Rows<S>,

@@ -16,6 +16,7 @@ mod journal;
 mod kept;
 #[cfg(feature = "light")]
 mod light;
+mod lost_premises;
 mod notices;
 mod offers;
 mod premises;
@@ -45,7 +46,7 @@ use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 use self::content::Content;
 pub(crate) use self::coverage::latest_renewals;
 use self::full::Full;
-pub(crate) use self::interim::{mark_to_shed, without_shed};
+pub(crate) use self::interim::{mark_to_shed, spare_from_shedding, without_shed};
 pub(crate) use self::journal::{Row as JournalRow, stored_streams};
 use self::kept::Kept;
 use self::offers::Offers;

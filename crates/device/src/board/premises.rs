@@ -54,6 +54,11 @@ impl Premises {
         Premises { recent, loaded: kept.mark(), held, waiting, asked_at, asked, delay }
     }
 
+    /// The records that the edits waited for have been read afresh, and may be any of these.
+    pub fn wait_for_all(&mut self, kept: &Kept) {
+        self.waiting.iter_mut().for_each(|(_, mark)| *mark = kept.mark());
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }

@@ -19,6 +19,7 @@ use super::timers::{SOON, VISITED_WITHIN};
 use crate::context::Core;
 use crate::reading::cursor::{Arrival, Place};
 use crate::reading::feed::Feed;
+use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
 use crate::{Document, Store};
 
@@ -63,6 +64,10 @@ impl<D: Document> Board<D> {
 }
 
 impl Recovering {
+    pub fn rename(&mut self, renaming: &Renaming) {
+        self.posted.iter_mut().flat_map(|posted| &mut posted.place).for_each(|(log, _)| renaming.apply(log));
+    }
+
     pub fn handle_offers(&mut self, offers: Offers) {
         self.offers = Some(offers);
         self.posted.iter_mut().for_each(|posted| posted.notices.restart());

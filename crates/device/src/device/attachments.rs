@@ -70,6 +70,12 @@ impl<S: Store, D: Document> Device<S, D> {
             .then(|| self.outbox.saved_share(Topic::Blob(id, blob)))
     }
 
+    /// For the simulator: how much of an upload is in memory.
+    #[doc(hidden)]
+    pub fn sealed_bytes(&self, id: BoardId, blob: BlobId) -> usize {
+        self.outbox.sealed_bytes(Topic::Blob(id, blob))
+    }
+
     /// Whether an attachment has left the device and its outbox, as when any member removes it.
     pub fn has_dropped_attachment(&self, id: BoardId, blob: BlobId) -> bool {
         !self.outbox.is_uploading(id, blob)

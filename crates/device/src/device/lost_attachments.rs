@@ -10,11 +10,10 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::{BoardId, RelayId, Shards, Topic};
 
 use super::Device;
-use crate::blob::{self, Availability};
 use crate::context::Standing;
 use crate::membership::Host;
 use crate::reading::holdings::Poll;
-use crate::{Document, Store};
+use crate::{Document, Store, blob};
 
 const CHECKS_AT_ONCE: usize = 32;
 /// No relay answers for a blob that it has freed. After these the check waits for the next subscription.
@@ -88,14 +87,13 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_lost = lacking.len() >= MAJORITY && (has_all_answers || poll.due <= context.now());
         match name {
             None => _ = self.core.set_doubted(topic, false),
-            Some((_, name)) if is_lost => {
-                let Availability::Stored(content) = blob::request(context, topic) else {
-                    // The store is loading it.
-                    context.awaiting_rows.insert(topic);
-                    return;
-                };
+            Some(_) if is_lost => {
                 let was_doubted = self.core.set_doubted(topic, false);
-                self.outbox.push_attachment_again(&mut self.core, topic, name, &content.into());
+                if !self.drafts.upload_again(&mut self.core, &mut self.outbox, id, blob) {
+                    self.core.set_doubted(topic, was_doubted);
+                    self.core.context.awaiting_rows.insert(topic);
+                    return;
+                }
                 if !was_doubted {
                     self.doubt_attachments(id);
                 }

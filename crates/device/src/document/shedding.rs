@@ -31,6 +31,14 @@ impl Footprint {
         }
     }
 
+    pub fn remove(&mut self, updates: &[Bytes]) {
+        let mut gone = Footprint::default();
+        gone.add(updates.iter().map(|update| &update[..]));
+        for (runs, gone) in [(&mut self.inserted, gone.inserted), (&mut self.deleted, gone.deleted)] {
+            *runs = IdSet::from_iter(runs.drain(..)).difference(&IdSet::from_iter(gone)).runs().collect();
+        }
+    }
+
     /// Which of the board's updates have left it. Each id accounts for only one, since an own edit may repeat what
     /// a saved one inserts or deletes.
     fn find_in(&self, board: &BoardState) -> Vec<bool> {

@@ -26,6 +26,12 @@ impl Outbox {
         }
     }
 
+    pub fn sealed_bytes(&self, topic: Topic) -> usize {
+        self.queues
+            .get(&topic)
+            .map_or(0, |queue| queue.entries.iter().map(|entry| entry.record_bytes()).sum())
+    }
+
     /// The share of a blob's chunks that precede the first unsaved one.
     pub fn saved_share(&self, topic: Topic) -> f64 {
         match self.queues.get(&topic).and_then(|queue| queue.first_unsaved()).map(|entry| &entry.cargo) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::SealStamp;
+use tessellate_wire::device::Stub;
 use tessellate_wire::limits::{SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
@@ -107,7 +108,9 @@ pub(super) struct Entry {
 /// An entry as it was last sealed. Retries in the same epoch repeat it, so late receipts still count.
 pub(super) struct Parcel {
     pub epoch: u64,
+    /// Empty once it is [shed](Entry::shed).
     pub record: Bytes,
+    pub stub: Stub,
     pub digest: Hash,
     pub signers: RelaySet,
     /// The own relay should have it, so it is [recalled](super::recall) and not sent.
@@ -207,6 +210,14 @@ impl Entry {
             || storing.len() == SAVED_RELAYS && storing.iter().any(|relay| !self.holders.contains(relay))
     }
 
+    /// Frees the sealed bytes of an attachment's saved chunk, which its row and stamp give again. A third receipt may
+    /// be long in coming.
+    pub fn shed(&mut self) {
+        if self.is_in_attachment() && self.has_receipts {
+            self.parcel.iter_mut().for_each(|parcel| parcel.record = Bytes::new());
+        }
+    }
+
     pub fn record_bytes(&self) -> usize {
         self.parcel.as_ref().map_or(0, |parcel| parcel.record.len())
     }
@@ -237,7 +248,7 @@ impl Entry {
         key: Option<&(u64, ContentKey)>,
     ) -> Option<Parcel> {
         let epoch = key.filter(|_| !self.is_verbatim()).map_or(0, |(epoch, _)| *epoch);
-        if self.parcel.as_ref().is_some_and(|parcel| parcel.epoch == epoch) {
+        if self.parcel.as_ref().is_some_and(|parcel| parcel.epoch == epoch && !parcel.record.is_empty()) {
             return None;
         }
         let author = core.id;
@@ -279,11 +290,14 @@ impl Entry {
                 seal(core, header(Kind::Chunk, *stream, *index), *count, &[&path[..], &data].concat())?
             }
         };
+        let digest = Record::digest(topic, &record);
+        let same = self.parcel.as_ref().filter(|parcel| parcel.digest == digest);
         Some(Parcel {
             epoch,
-            digest: Record::digest(topic, &record),
+            digest,
+            stub: Stub::of(&digest, &record),
             record,
-            signers: RelaySet::default(),
+            signers: same.map(|parcel| parcel.signers).unwrap_or_default(),
             is_delivered: false,
         })
     }

@@ -232,24 +232,6 @@ impl Outbox {
         blob
     }
 
-    /// Uploads a stored attachment that relays have lost, whoever added it.
-    pub fn push_attachment_again<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        topic: Topic,
-        name: Name,
-        content: &Bytes,
-    ) {
-        let (blob, cargo) = chunk_cargo(core.id, name, content, ChunkHome::Blob);
-        // Changed code may have cut it into other chunks.
-        if matches!(topic, Topic::Blob(_, id) if blob.bytes().starts_with(id.bytes()))
-            && !self.uploads.contains_key(&topic)
-        {
-            core.unlist_attachment(topic);
-            cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
-        }
-    }
-
     pub fn withdraw<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, digest: Hash) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         let is_named = |entry: &Entry| entry.verbatim_digest == Some(digest);

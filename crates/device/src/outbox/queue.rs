@@ -271,6 +271,7 @@ impl Queue {
         entry.has_receipts = true;
         self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
         self.window.note_saved(entry.record_bytes(), context.now() - entry.sent_at, self.in_flight);
+        entry.shed();
         Some(entry)
     }
 
@@ -476,8 +477,9 @@ impl Queue {
             }
             entry.sent_at = core.context.now();
             if !is_held && let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
-                clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
+                let digest = parcel.digest;
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
+                clearance.awaited.insert(digest, (self.topic, entry.rows.start));
                 entry.store_stamp(&mut core.context, self.topic);
             }
             let Some(parcel) = &entry.parcel else { continue };
@@ -489,11 +491,12 @@ impl Queue {
                 continue;
             }
             if parcel.is_delivered {
-                stubs.push(parcel.stub());
+                stubs.push(parcel.stub);
                 continue;
             }
             // Relays take a proof only alone. A chunk that has arrived alone outlasts the session.
             let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim() || entry.is_bulk());
+            entry.shed();
             if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
                 self.submit(&mut core.context, &mut buffer);
                 (count, self.entries[self.sent - 1].submission) = (0, self.submissions);

@@ -12,7 +12,7 @@ use tessellate_wire::limits::MAX_RECALLED_RECORDS;
 use tessellate_wire::{Hash, Topic};
 
 use super::Outbox;
-use super::entry::{Entry, Parcel};
+use super::entry::Entry;
 use super::queue::Queue;
 use crate::Store;
 use crate::context::Context;
@@ -52,7 +52,7 @@ impl Recall {
         }
         let mut stubs = Vec::new();
         for entry in unsent.filter(|entry| !entry.is_settled()).take(MAX_RECALLED_RECORDS) {
-            stubs.extend(entry.parcel.as_ref().map(Parcel::stub));
+            stubs.extend(entry.parcel.as_ref().map(|parcel| parcel.stub));
             self.asked_until = entry.rows.end;
         }
         context.send(Request::Recall { topic, stubs });
@@ -64,12 +64,6 @@ impl Recall {
             self.exchange.succeed();
             (self.answered_until, self.held) = (self.asked_until, held);
         }
-    }
-}
-
-impl Parcel {
-    pub fn stub(&self) -> Stub {
-        Stub::of(&self.digest, &self.record)
     }
 }
 

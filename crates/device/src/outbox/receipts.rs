@@ -60,7 +60,7 @@ impl Outbox {
     pub fn sent_record(&self, digest: &Hash) -> Option<Bytes> {
         let (topic, row) = self.awaited.get(digest)?;
         let parcel = self.queues.get(topic)?.entry(*row)?.parcel.as_ref()?;
-        (parcel.digest == *digest).then(|| parcel.record.clone())
+        (parcel.digest == *digest && !parcel.record.is_empty()).then(|| parcel.record.clone())
     }
 
     fn forget_settled_proofs(&mut self) {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Cargo, Outbox};
+use crate::board::spare_from_shedding;
 use crate::context::{Context, Core, Errand, Standing};
 use crate::document::Catalogue;
 use crate::rows::{Rows, Table, or_default};
@@ -98,6 +99,7 @@ impl Outbox {
         let refused = context.rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)).into_iter();
         let in_doubt =
             refused.filter(|(.., edit)| edit.may_be_saved && edit.outstanding() > 0 && edit.edits.count > 0);
+        let mut saved = Vec::new();
         for (topic, row, edit) in in_doubt.take_while(|(.., edit)| counts(edit)) {
             let edits = edit.edits;
             context.rows.delete(Table::Refused.numbered(topic, row));
@@ -110,7 +112,9 @@ impl Outbox {
                     context.rows.delete(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
                 }
             }
+            saved.push(edit.update);
         }
+        spare_from_shedding(&mut context.rows, board, &saved);
     }
 
     /// With the blobs of named versions.

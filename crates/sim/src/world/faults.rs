@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use tessellate_device::Store as _;
 use tessellate_relay::Boot;
 use tessellate_storage::SimDisk;
 use tessellate_wire::NodeId;
@@ -187,6 +188,16 @@ impl World {
     /// The device's store refuses every write after this many more, until the device is started again.
     pub fn fail_store(&mut self, device: Dev, writes: u32) {
         self.feed_device(device, |core| core.store_mut().writes_until_failure = Some(writes));
+    }
+
+    /// Flips a bit in the first row with this prefix, on the disk of a device that is down.
+    pub fn damage_row(&mut self, device: Dev, prefix: &[u8]) {
+        let disk = &mut self.handsets[device.0].disk;
+        disk.is_at_hand(prefix);
+        disk.finish_load();
+        let (key, mut value) = disk.scan(prefix).expect("it can be read").remove(0);
+        value[0] ^= 1;
+        disk.write([(key, Some(value))].into()).expect("it can be written");
     }
 
     /// Ends every fault but tampering, and starts all that is down.

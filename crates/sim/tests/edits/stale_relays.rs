@@ -140,3 +140,28 @@ fn a_relay_that_takes_no_carried_epochs_holds_up_edits_only_briefly() {
     let edit = world.set(ann, group, "key", "1");
     assert!(world.run_within(ms(3_000), |world| world.is_saved(edit)));
 }
+
+#[test]
+fn a_device_that_has_just_had_a_majority_carries_epochs_to_two_stale_relays_ahead_of_its_edit() {
+    let (mut world, [ann, bob], group) = with_two_owners_down(1);
+    rotate(&mut world, ann, group, 5);
+    for stale in 3..5 {
+        (0..3).for_each(|seat| world.cut(relay(seat), relay(stale)));
+        world.start(relay(stale));
+    }
+    world.run_for(ms(10_000));
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    world.tamper(|packet| match packet.message {
+        tessellate_sim::Message::ToDevice(ToDevice::Heads { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let edit = world.set(ann, group, "key", "1");
+    world.run_within(ms(5_000), |world| world.is_saved(edit));
+    world.stop_tampering();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.kill(ann);
+    world.start(bob);
+    world.open(bob, group);
+    let is_read = |world: &mut World| world.board(bob, group).contains_key("key");
+    assert!(world.run_within(Duration::from_secs(60), is_read), "it cannot be read");
+}

@@ -97,3 +97,16 @@ async fn an_app_hears_of_each_board_by_its_id_and_waits_for_all_of_them() {
     his.group().discard_refused().unwrap();
     assert_eq!(soon(his.group().flush()).await, Ok(()));
 }
+
+#[test]
+fn a_mistyped_id_makes_no_board() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let mut mistyped = alice.ok(&["board", "create", &group]);
+    let digit = if mistyped.pop() == Some('0') { '1' } else { '0' };
+    mistyped.push(digit);
+    alice.refused(&["board", "set", &mistyped, "key", "value"], "no such board");
+    alice.refused(&["board", "show", &mistyped], "no such board");
+    assert_eq!(alice.ok(&["board", "list", &group]).lines().count(), 2);
+}

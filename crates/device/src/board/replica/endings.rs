@@ -10,6 +10,7 @@ use tessellate_wire::Hash;
 
 use crate::fragment::LargeEditName;
 use crate::reading::cursor::{Arrival, Place};
+use crate::reading::renaming::Renaming;
 
 /// What this reading has met of one large edit.
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -57,6 +58,13 @@ impl Endings {
         let unwritten = std::mem::take(&mut self.unwritten);
         let names = if replaces_all { self.all.keys().copied().collect() } else { unwritten };
         names.into_iter().map(|name| (name, self.all[&name].clone())).collect()
+    }
+
+    pub(super) fn rename(&mut self, renaming: &Renaming) {
+        for (name, ending) in &mut self.all {
+            ending.places.iter_mut().for_each(|(log, _)| renaming.apply(log));
+            self.unwritten.insert(*name);
+        }
     }
 
     pub(super) fn knows(&self, name: &LargeEditName) -> bool {
@@ -133,5 +141,27 @@ impl Endings {
         self.has_contested |= ending.is_finished && (ending.is_given_up || ending.is_interrupted);
         self.late_abandonments.extend(ending.late_abandonment.map(|digest| (digest, name)));
         self.unwritten.insert(name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::log::{Head, LogId};
+    use tessellate_wire::{GroupId, RelayId, decode};
+
+    use super::*;
+    use crate::board::replica::Replica;
+
+    #[test]
+    fn a_large_edit_precedes_the_rest_of_its_log_under_the_logs_new_name() {
+        let (log, end) =
+            (LogId { relay: RelayId::ALL[0], run: 1 }, Head { position: 2, hash: Hash([2; 32]) });
+        let (branch, name) = (log.branch(&end.hash), decode(&[1; 32]).unwrap());
+        let (mut replica, mut renaming) = (Replica::new(GroupId([0; 32]).first_board()), Renaming::default());
+        replica.endings.note_fragment(name, 2, 0, (log, 2));
+        replica.endings.note_merged(name);
+        renaming.follow_starts(&vec![(log, end)], &vec![(branch, end)]);
+        replica.rename(&renaming);
+        assert_eq!([branch, log].map(|log| replica.endings.all[&name].precedes((log, 3))), [true, false]);
     }
 }

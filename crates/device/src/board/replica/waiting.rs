@@ -262,6 +262,7 @@ impl Replica {
 
     pub fn rename(&mut self, renaming: &Renaming) {
         self.pending.rename(renaming);
+        self.endings.rename(renaming);
         self.repeats.iter_mut().for_each(|repeat| renaming.apply(&mut repeat.place.0));
         for hearsay in &mut self.hearsay {
             renaming.apply(&mut hearsay.place.0);

@@ -12,6 +12,7 @@ use tessellate_wire::{BoardId, GroupId, RelayId, RelaySet, Shards, Time, Topic};
 
 use super::Device;
 use crate::membership::Host;
+use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::reading::exchange::Exchange;
 use crate::reading::holdings::Poll;
 use crate::reading::listed::Listed;
@@ -56,6 +57,11 @@ impl Checks {
         let is_void = |id: &BoardId| shards.contains(&id.shard().0);
         self.queued.extend(self.running.extract_if(.., |id, _| is_void(id)).map(|(id, _)| id));
         self.unproven.retain(|id, is_due| *is_due || !is_void(id));
+    }
+
+    /// A relay that had no writer's record of a board may have one by now.
+    pub fn forget_disproofs(&mut self, group: GroupId) {
+        self.unproven.retain(|id, is_due| *is_due || id.group != group);
     }
 
     pub fn running_in(&self, group: GroupId) -> impl Iterator<Item = BoardId> {
@@ -196,7 +202,12 @@ impl<S: Store, D: Document> Device<S, D> {
     /// A page of a closed board.
     pub(in crate::device) fn look_for_proof(&mut self, id: BoardId, runs: &[Run]) {
         self.core.context.agenda.touch(Topic::Board(id));
-        if matches!(self.spaces.checks.running.get(&id), Some(Check::Proving(_))) {
+        if let Some(Check::Proving(fetch)) = self.spaces.checks.running.get_mut(&id) {
+            // An honest relay holds records of it, so the own relay is behind, or is left in the end.
+            let listed = Listed::load(&self.core.context.rows, id);
+            if runs.is_empty() && listed.is_some_and(|listed| listed.listed_by.len() >= WITH_ONE_HONEST) {
+                return fetch.retry_later(&mut self.core.context, None);
+            }
             self.spaces.checks.running.remove(&id);
             self.spaces.checks.unproven.insert(id, false);
             if runs.iter().flat_map(|run| run.records.iter()).any(|record| self.core.is_by_writer(id, record))

@@ -82,6 +82,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn sync_list(&mut self, group: GroupId) {
         self.follow_list(group);
         self.sync_board(group.index());
+        self.spaces.checks.forget_disproofs(group);
         self.ask_for_news(group);
         self.spaces.lists.ask_others(&mut self.core.context, group);
     }

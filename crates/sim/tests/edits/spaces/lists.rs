@@ -193,3 +193,25 @@ fn boards_keep_their_dates_when_all_five_relays_move_them() {
     };
     assert_eq!(date_error_s(&mut World::new(2), move_all) / 60, 0);
 }
+
+#[test]
+fn a_synced_list_has_a_saved_board_without_a_title_although_the_own_relay_gets_it_late() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    let board = nth_board(group, 1);
+    world.kill(bob);
+    write_and_close(&mut world, ann, board, "saved");
+    await_settled(&mut world, ann, group);
+    let mut is_late = true;
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Page { topic, runs, .. }) = &mut packet.message
+            && *topic == Topic::Board(board)
+            && std::mem::take(&mut is_late)
+        {
+            runs.clear();
+        }
+        Fate::Deliver
+    });
+    world.start(bob);
+    assert!(world.synced_list(bob, group).iter().any(|info| info.id == board), "the board is missing");
+}

@@ -1,6 +1,6 @@
 //! What an edit builds on, or a call has found on the board, is at two relays before that is called saved.
 
-use tessellate_device::Event;
+use tessellate_device::{EditState, Event};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::{Request, ToDevice};
@@ -86,4 +86,32 @@ fn typists_who_get_no_witnesses_publish_a_paste_once_each_at_most() {
     assert!(sent.get() < 4 * paste_bytes, "they have sent {} bytes after {paste_bytes}", sent.get());
     world.stop_tampering();
     world.settle();
+}
+
+#[test]
+fn an_edit_whose_premise_a_damaged_row_has_taken_is_saved_only_if_relays_have_that() {
+    for does_relay_return in [false, true] {
+        let (mut world, [ann, cat], group) = read_a_lone_paste(1);
+        world.isolate(ann);
+        let edit = world.set(ann, group, "paste", "replaced");
+        world.run_for(seconds(1));
+        world.kill(ann);
+        world.damage_row(ann, b"b");
+        if does_relay_return {
+            world.start(relay(0));
+            world.run_for(seconds(30));
+        }
+        world.heal();
+        world.start(ann);
+        world.open(ann, group);
+        let state = |world: &World| world.device(ann).edit_state(group.first_board(), edit).unwrap();
+        assert!(world.run_within(seconds(300), |world| state(world) != EditState::Local));
+        assert_eq!(state(&world) == EditState::Saved, does_relay_return);
+        if does_relay_return {
+            world.start(cat);
+            world.run_until("she has it", |world| {
+                world.board(cat, group).get("paste").is_some_and(|it| it == "replaced")
+            });
+        }
+    }
 }

@@ -134,3 +134,72 @@ fn a_wait_ends_although_uploads_always_overlap() {
     assert!(has_ended, "later uploads draw the wait out");
     assert_eq!(world.device(ann).saved_share(board, first), Some(1.0));
 }
+
+#[test]
+fn a_removed_backup_finds_the_postponed_edit_that_its_original_made_beside_two_relays() {
+    use tessellate_device::{KeyEdit, Postponed};
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some("1".into()) };
+    let (board, ready) = (group.first_board(), [Postponed { edit, ids: vec!["1".into()], contest: None }]);
+    world.act(bob, |core| core.postpone(board, ready[0].clone()));
+    world.run_for(seconds(1));
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    (2..5).for_each(|seat| world.kill(tessellate_sim::relay(seat)));
+    world.restart(bob);
+    world.open(bob, board);
+    world.run_for(seconds(30));
+    world.act(bob, |core| core.make_postponed(board, &ready)).unwrap();
+    world.run_until("it is saved", |world| !world.device(bob).has_waiting_work());
+    world.destroy(bob);
+    (2..5).for_each(|seat| world.start(tessellate_sim::relay(seat)));
+    world.run_for(seconds(30));
+    world.commit(ann, group, tessellate_device::membership::Change::Remove { user: world.user(backup) });
+    world.start(backup);
+    world.run_for(seconds(30));
+    world.open(backup, board);
+    let markers = world.act(backup, |core| core.ask_about_postponed(board, &ready)).unwrap();
+    world.run_for(seconds(5));
+    assert_eq!(markers.len(), 1);
+    assert_eq!(world.act(backup, |core| core.found_markers(board, &markers)), Some(markers.clone()));
+}
+
+#[test]
+fn an_attachment_that_waits_for_a_third_relay_is_not_kept_in_memory() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    let board = group.first_board();
+    (2..5).for_each(|seat| world.kill(tessellate_sim::relay(seat)));
+    let blob = world.act(ann, |core| core.add_attachment(board, &vec![1; 2 << 20])).unwrap();
+    world.run_until("it is saved", |world| !world.device(ann).has_waiting_work());
+    assert_eq!(world.device(ann).sealed_bytes(board, blob), 0);
+    world.end_faults();
+    world.settle();
+}
+
+/// A session asks ahead about 32 boards, so the edits of the others are refused first.
+#[test]
+fn a_former_members_export_has_the_edits_that_turned_out_to_be_saved() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let boards = Vec::from_iter((1..35).map(|number| tessellate_sim::nth_board(group, number)));
+    world.isolate(bob);
+    for board in &boards {
+        world.open(bob, *board);
+        world.set(bob, *board, "key", "1");
+    }
+    world.run_for(seconds(1));
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    world.heal();
+    world.run_until("all are saved", |world| !world.device(bob).has_waiting_work());
+    world.run_for(seconds(5));
+    world.destroy(bob);
+    world.commit(ann, group, tessellate_device::membership::Change::Remove { user: world.user(backup) });
+    world.start(backup);
+    world.run_for(seconds(60));
+    let device = world.device(backup);
+    assert!(!device.has_unsaved_work());
+    boards.iter().for_each(|id| assert_eq!(device.export_without_refused(*id), device.export(*id)));
+}

@@ -1,6 +1,7 @@
 //! One run of a device, and what it waits for before its deadline.
 
 mod home;
+mod listed;
 mod notices;
 
 use std::sync::Mutex;
@@ -79,6 +80,7 @@ impl Session {
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
     /// Also says whether that has ended. `None` if the device cannot tell by the deadline whether it is in the group.
     pub async fn read_board(&self, id: BoardId) -> anyhow::Result<Option<(Board, bool)>> {
+        self.check_exists(id).await?;
         let board = self.open_board(id)?;
         if !self.knows_standing(board.group()).await? {
             return Ok(None);
@@ -145,6 +147,7 @@ impl Session {
         id: BoardId,
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        self.check_exists(id).await?;
         let board = self.open_board(id)?;
         print_own_copy(self.sync_board(&board).await, || print(&board))
     }

@@ -1,0 +1,38 @@
+//! Telling a mistyped board id from a true one. Any id opens an empty board, and an edit would make that one.
+
+use tessellate_sdk::{BoardId, BoardKey, Connectivity};
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, Session};
+
+impl Session {
+    /// Fails only if the group's synced list lacks the board. Other faults are left to the command.
+    pub(super) async fn check_exists(&self, id: BoardId) -> anyhow::Result<()> {
+        // No list has the boards of subdocuments.
+        if id.is_first() || id.key.0[0] == BoardKey::INDEX.0[0] {
+            return Ok(());
+        }
+        let group = self.client.group(id.group);
+        let found_or_cut_off = async {
+            while !(group.boards()?.iter().any(|info| info.id == id)
+                || matches!(self.client.connectivity()?, Connectivity::CutOff { .. }))
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+            Ok(false)
+        };
+        let is_missing = async {
+            tokio::select! {
+                biased;
+                ended = found_or_cut_off => ended,
+                list = group.sync_boards() => Ok(list?.iter().all(|info| info.id != id)),
+            }
+        };
+        let answer = self.wait_until(self.halfway(), is_missing).await;
+        anyhow::ensure!(
+            !matches!(answer, Ok(Some(true))),
+            "the group has no such board, or its maker has yet to save it"
+        );
+        Ok(())
+    }
+}
