@@ -10,4 +10,15 @@
 
 **Tests.** `a_node_whose_disk_hangs_copies_nothing_that_syncs_show_it_to_lack` and `only_so_much_waits_for_a_disk_that_hangs`.
 
-**Cost.** None on a sound disk. Such a node still learns epochs, since it must enforce removals, and those have no bound but the groups' own limits.
+**Cost.** None on a sound disk.
+
+## Epochs
+
+**Cause.** Such a node still learnt epochs, since it must enforce removals, and each stayed in memory.
+
+**Fix.** Once 256 MiB more wait than should, the owner ignores other nodes, sends no heartbeats and puts off devices' requests about epochs. That is a cut, which is a tolerated fault, and the briefing at its end keeps removed devices out.
+Dropping only epochs would have needed a second way to tell that a removal may have been missed. Ending the process would have hidden the reason from `status`, and a process that waits for a disk may not end.
+
+**Test.** `a_node_whose_disk_overflows_takes_no_epochs_and_still_serves_no_removed_device`. No test fills a real store that far.
+
+**Cost.** Its devices move to other relays, even those that only read.

@@ -14,5 +14,15 @@ The other waits for three relays stay. A trim deletes, so it should wait. A note
 
 **Tests.** `three_relays_sync_a_board_after_one_of_them_was_full`, `a_once_full_relay_bears_witness_without_the_relay_whose_edit_it_turned_away` and `but_not_while_its_two_peers_lack_that_edit_too`.
 
-**Cost.** One row names the relays that made the offers, once `safeguards` is on. The heads are only in memory, since a write for each edit would use up a full disk's reserve.
-So a node that has restarted still waits for a third peer if one that made an offer is down.
+**Cost.** One row names the relays that made the offers, once `safeguards` is on.
+
+## After a restart
+
+The heads were at first only in memory, so a node that had restarted still waited for a third peer if one that made an offer was down.
+
+**Fix.** Once `safeguards` is on, a topic's row has them too. That may take 8 MiB of the reserve, which is about 25,000 offers. After that a row that changes loses its heads, and gets them back as soon as there is room.
+Leaving older heads in it would have let the node call a board complete without a later edit that it had turned away.
+
+**What remains.** A node that has spent that share, and restarts before it has room, waits for a third peer as before. A disk with no room cannot remember offers without end, and forgetting them gives a wrong answer.
+
+**Tests.** `so_it_does_after_a_restart` and `a_restarted_relay_remembers_the_last_edit_that_it_turned_away`, in `full_disks.rs`.

@@ -29,10 +29,16 @@ Counting a relay as silent whose last write took most of the 4 s was not tried. 
 
 **Cost.** A relay that withholds a sync's fourth witness is left after 8 s in place of 5.5, and one that sits on a proposal after about 8 s in place of 7. A committer that goes silent while a fourth promise is missing is replaced up to 8 s later.
 
-**Tests.** `crates/sim/tests/membership/slow_voters.rs`. Five slow disks are a known issue, and `a_committer_keeps_its_turn_while_all_five_disks_are_slow` is expected to fail.
+**Tests.** `crates/sim/tests/membership/slow_voters.rs`.
 
 **Syncs were only partly mended at first.** Their test passed for its own world, and failed in 13 of 31 others. Over 16 worlds, 11 of 64 syncs took 13.6 to 21.6 s, and the rest at most 5.8 s. All ended.
 We guessed that the device leaves its relay for the late answer. Without that report, as many syncs were slow, and the slowest took 23.6 s. The witness took a third write. It [now overtakes the disk](../one-tracker-for-witnesses.md#a-slow-fourth-witness), and `every_sync_beside_a_slow_fourth_witness_takes_two_writes` passes.
 
-**A second try at five slow disks failed.** A relay blamed no committer for 8 s while its own disk was slow ([patch](slow-fourth-disk-stalls-changes.patch)). A change still took 26.6 s.
-The trace shows the devices changing relay about every 3 s, which ends their turns. They would have to learn that all five disks are slow, and no health report says that.
+**A second try at five slow disks failed.** A relay blamed no committer for 8 s while its own disk was slow. A change still took 26.6 s.
+The trace shows the devices changing relay about every 3 s, which ends their turns. They would have to learn that all five disks are slow, and no health report said that.
+
+**The third try worked.** A heartbeat's answer now says whether the node's last write took a second. If every majority has such a disk, a relay blames no committer for 8 s for each write that it awaits, and tells it `SlowDisks`.
+The device then holds no late answer against that relay for 19 s, once for each epoch. All 48 changes of `a_committer_keeps_its_turn_while_all_five_disks_are_slow` take under 20 s, where the writes alone can take 18.
+The cost is that a liar can keep its own committer for those 19 s, and until the next try fails.
+
+**One slow disk beside a dead relay stays at four writes,** and no test can ask for less. That relay's promise and assent are what outweigh a liar, each must be durable, and each can find a write under way.

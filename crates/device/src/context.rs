@@ -235,6 +235,10 @@ impl<S: Store> Host for Context<S> {
         self.link.stay_until(until, self.clock.now);
     }
 
+    fn excuse_until(&mut self, until: Time) {
+        self.link.excuse_until(until);
+    }
+
     fn relay_has_strikes(&self) -> bool {
         self.link.has_strikes(self.clock.now)
     }

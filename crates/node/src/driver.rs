@@ -192,7 +192,9 @@ impl Driver {
             }
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
+        let is_overflowing = is_backlogged && self.core.store_mut().is_overflowing();
         self.core.set_disk_behind(is_backlogged);
+        self.core.set_disk_overflowing(is_overflowing);
         UNFLUSHED_BYTES.store(self.core.store_mut().unflushed_bytes() as u64, Ordering::Relaxed);
         if let Some(share) = self.share.poll(now) {
             self.core.set_processor_share(share);
@@ -277,7 +279,7 @@ impl Driver {
                     tracing::warn!(space.is_nearly_full, space.free_bytes, "free space crossed the reserve");
                     self.core.set_disk_nearly_full(space.is_nearly_full);
                 }
-                self.core.set_disk_short(space.is_short);
+                self.core.set_spare_disk(space.spare_bytes);
                 self.space = space;
             }
             Input::Charter(charter) => self.learn(now, &charter),

@@ -41,8 +41,8 @@ pub struct DiskSpace {
     pub free_bytes: u64,
     /// What can still be used before the reserve is reached.
     pub headroom_bytes: u64,
-    /// Less is free than the node tries to keep.
-    pub is_short: bool,
+    /// What is free beyond what the node tries to keep.
+    pub spare_bytes: u64,
     pub total_bytes: u64,
     pub is_nearly_full: bool,
 }

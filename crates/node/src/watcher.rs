@@ -144,8 +144,8 @@ impl Watcher {
         let headroom_bytes =
             free_bytes.saturating_sub(unflushed).saturating_sub(self.reserve_bytes) >> 20 << 20;
         let total_bytes = stats.f_blocks.saturating_mul(stats.f_frsize);
-        let is_short = free_bytes.saturating_sub(unflushed) < self.wanted_free_bytes;
-        Some(DiskSpace { free_bytes, headroom_bytes, is_short, total_bytes, is_nearly_full })
+        let spare_bytes = headroom_bytes.saturating_sub(self.wanted_free_bytes - self.reserve_bytes);
+        Some(DiskSpace { free_bytes, headroom_bytes, spare_bytes, total_bytes, is_nearly_full })
     }
 }
 

@@ -256,14 +256,19 @@ impl<S: Store> Node<S> {
         crate::rows::Table::Log.delete(&mut self.owner.shared.store, &[]);
     }
 
-    /// While set, the budget for what trims have dropped counts as spent.
-    pub fn set_disk_short(&mut self, is_short: bool) {
-        self.owner.shared.set_disk_short(is_short);
+    /// What is free beyond what the node tries to keep so. It caps the budget for what trims have dropped.
+    pub fn set_spare_disk(&mut self, bytes: u64) {
+        self.owner.shared.set_spare_disk(bytes);
     }
 
     /// While set, devices are told to try again shortly and background repair waits.
     pub fn set_disk_behind(&mut self, is_behind: bool) {
         self.owner.set_disk_behind(is_behind);
+    }
+
+    /// While set, the owner takes not even epochs, and acts as if it were cut off.
+    pub fn set_disk_overflowing(&mut self, is_overflowing: bool) {
+        self.owner.set_disk_overflowing(is_overflowing);
     }
 
     /// How much the main thread has lately got of the processor time that it asked for, from 0 to 1.

@@ -75,7 +75,7 @@ pub enum Table {
     Pledges = b'p',
     /// What the node has yet to catch up with after losing data or gaining shards.
     Repairing = b'r',
-    /// A topic whose records a full disk has turned away, until the node has caught up with them.
+    /// A topic whose records a full disk has turned away, to itself and perhaps their heads, until the node has them.
     TurnedAway = b'g',
     /// The shards that have been handed over, and how far they are erased.
     Shedding = b'q',

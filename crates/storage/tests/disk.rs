@@ -192,6 +192,7 @@ fn a_disk_that_falls_behind_says_so() {
         store.put(b"row", vec![0; 1000].into());
         store.commit();
     }
+    assert!(!store.is_overflowing());
     drop(release);
     wait_until(&mut store, |store| !store.is_backlogged());
 }

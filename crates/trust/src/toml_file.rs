@@ -1,11 +1,16 @@
 //! Reads TOML, and names the line of each mistake.
 
 use std::fmt;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Spanned;
+
+/// Far more than the largest federation needs. Parsing takes many times a file's size in memory.
+const MAX_FILE_MIB: u64 = 16;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub struct FileError {
@@ -16,10 +21,19 @@ pub struct FileError {
 
 /// Reads a file and hands its text to `parse`. Errors name the file.
 pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, FileError>) -> Result<T, FileError> {
-    std::fs::read_to_string(path)
+    read_text(path)
         .map_err(|error| FileError { path: None, line: None, problem: error.to_string() })
         .and_then(|text| parse(&text))
         .map_err(|error| FileError { path: Some(path.to_owned()), ..error })
+}
+
+fn read_text(path: &Path) -> io::Result<String> {
+    let (mut file, mut bytes) = (File::open(path)?.take(MAX_FILE_MIB << 20), Vec::new());
+    file.read_to_end(&mut bytes)?;
+    if file.limit() == 0 {
+        return Err(io::Error::other(format!("the file must be smaller than {MAX_FILE_MIB} MiB")));
+    }
+    io::read_to_string(&bytes[..])
 }
 
 pub fn parse<T: DeserializeOwned>(text: &str) -> Result<T, FileError> {
@@ -60,5 +74,16 @@ impl fmt::Display for FileError {
             (None, None) => {}
         }
         f.write_str(&self.problem)
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endless_file_is_refused_unparsed() {
+        let error = read(Path::new("/dev/zero"), |_| Ok(())).unwrap_err();
+        assert_eq!(error.to_string(), "/dev/zero: the file must be smaller than 16 MiB");
     }
 }

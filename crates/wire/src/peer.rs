@@ -186,6 +186,9 @@ pub struct Troubles {
     pub lacks_votes: bool,
     /// It cannot serve some blobs, and will not until a bucket is mended.
     pub lacks_blobs: bool,
+    /// Its last write, or the one under way, has taken a second or more.
+    #[serde(default)]
+    pub has_slow_disk: bool,
 }
 
 /// How a node is coping. It may lie, so its word is only a reason to avoid it.

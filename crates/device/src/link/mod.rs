@@ -258,6 +258,11 @@ impl Link {
         }
     }
 
+    /// Until then, no late answer counts against the relay in use. Its silence still does.
+    pub fn excuse_until(&mut self, until: Time) {
+        self.session.iter_mut().for_each(|session| session.excused_until = until);
+    }
+
     /// Whatever was learnt on the last network says nothing about this one.
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);

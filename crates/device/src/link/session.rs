@@ -42,6 +42,8 @@ pub(super) struct Session {
     pub settles_at: Time,
     /// Until then, it is not left for being busy while its network is full.
     pub stays_until: Time,
+    /// Until then, every relay would be as late.
+    pub excused_until: Time,
     /// When each complaint lapses.
     pub busy_until: Time,
     pub stuck_until: Time,
@@ -62,6 +64,7 @@ impl Session {
             was_slow: false,
             settles_at: now,
             stays_until: Time::default(),
+            excused_until: now,
             busy_until: now,
             stuck_until: now,
             wrong_until: now,
@@ -72,7 +75,7 @@ impl Session {
 
     pub fn note_stuck(&mut self, now: Time) {
         // Without a majority every relay would be, and this one is left anyway.
-        if self.connection.reach() == Condition::Ready {
+        if self.connection.reach() == Condition::Ready && now >= self.excused_until {
             self.stuck_until = now.max(self.settles_at) + GIVE_UP_AFTER;
         }
     }

@@ -35,6 +35,8 @@ pub trait Host {
     fn report_stuck(&mut self);
     /// Keeps the device from going back to a relay that has lately failed it.
     fn stay_until(&mut self, until: Time);
+    /// Until then, no late answer counts against the relay.
+    fn excuse_until(&mut self, until: Time);
     /// Whether a large record is on its way up, which a change of relay would set back.
     fn is_uploading(&self) -> bool;
     /// Whether the device has lately left this relay for not helping.

@@ -51,3 +51,6 @@ pub const PLACE_KEPT: Duration = Duration::from_secs(5);
 /// The recovery key is forgotten. A group in which the user is no admin can keep a recovery waiting, and the key is
 /// no help there.
 pub const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);
+/// After a relay has told its committer that most disks are slow: it is blamed for waits again. That is three writes
+/// of 3 s, each behind one that is under way.
+pub const SLOWEST_COMMIT: Duration = Duration::from_secs(19);

@@ -45,6 +45,8 @@ pub trait Host {
     fn lag(&self, peer: NodeId) -> Duration;
     /// How much longer than usual this node takes to get to an answer.
     fn own_lag(&self) -> Duration;
+    /// Whether any majority that answers for the group has a slow disk.
+    fn has_slow_majority(&self, group: GroupId) -> bool;
     /// May be lost, repeated or reordered.
     fn send(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and

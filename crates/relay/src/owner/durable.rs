@@ -27,6 +27,8 @@ pub struct WhenSynced {
     synced: Ticket,
     /// A commit that is not synced yet, and when it was made.
     timed: Option<(Ticket, Time)>,
+    /// Of the last one that was timed.
+    was_slow: bool,
     pub time_to_sync: Histogram,
 }
 
@@ -66,7 +68,7 @@ impl WhenSynced {
         self.synced = self.synced.max(ticket);
         if let Some((_, at)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
             self.time_to_sync.record(now - at);
-            self.piled_bytes = 0;
+            (self.piled_bytes, self.was_slow) = (0, now - at >= SLOW_SYNC);
         }
     }
 
@@ -76,6 +78,10 @@ impl WhenSynced {
 
     pub fn is_slow(&self, now: Time) -> bool {
         self.wait(now) >= SLOW_SYNC
+    }
+
+    pub fn has_been_slow(&self, now: Time) -> bool {
+        self.was_slow || self.is_slow(now)
     }
 
     pub fn is_stuck(&self, now: Time) -> bool {

@@ -35,6 +35,7 @@ impl<S: Store> Owner<S> {
         Troubles {
             lacks_votes: shared.when_synced.is_stuck(now) || shared.epochs.is_recovery_stalled(now),
             lacks_blobs: shared.bucket.stock() == Stock::Lacking,
+            has_slow_disk: shared.when_synced.has_been_slow(now),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, ToDevice};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{
@@ -141,6 +142,17 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn own_lag(&self) -> Duration {
         self.cx.own_lag()
+    }
+
+    fn has_slow_majority(&self, group: GroupId) -> bool {
+        let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, group.shard()));
+        let answering = owners.filter_map(|node| self.cx.peers.get(node)).filter(|peer| peer.is_up);
+        let own = self.when_synced.has_been_slow(self.cx.now());
+        let (mut quick, mut slow) = (0, 0);
+        for is_slow in answering.map(|peer| peer.troubles.has_slow_disk).chain([own]) {
+            *(if is_slow { &mut slow } else { &mut quick }) += 1;
+        }
+        quick < MAJORITY && quick + slow >= MAJORITY
     }
 
     fn relays_in_touch(&self, group: GroupId) -> RelaySet {

@@ -80,6 +80,7 @@ use crate::{Boot, PeerStatus, Status};
 pub struct Owner<S> {
     pub shared: Shared<S>,
     disk_behind_since: Option<Time>,
+    is_disk_overflowing: bool,
     origin: Origin,
     forwards: Forwards,
     copies: Copies,
@@ -146,6 +147,7 @@ impl<S: Store> Owner<S> {
             shedding,
             feed,
             disk_behind_since: None,
+            is_disk_overflowing: false,
             origin: Origin::new(log),
             forwards: Forwards::default(),
             copies: Copies::default(),
@@ -179,9 +181,14 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
+        let is_sibling = from.relay == self.shared.cx.id.relay;
+        let is_of_own_gateway =
+            || is_sibling && matches!(message, PeerMessage::Up(_) | PeerMessage::Ping { .. });
+        if self.is_disk_overflowing && from != self.shared.cx.id && !is_of_own_gateway() {
+            return;
+        }
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
-        let is_sibling = from.relay == self.shared.cx.id.relay;
         match message {
             PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
@@ -290,6 +297,13 @@ impl<S: Store> Owner<S> {
         self.disk_behind_since = is_behind.then(|| self.disk_behind_since.unwrap_or(self.shared.cx.now()));
     }
 
+    /// An owner that hears its peers must learn their epochs, to enforce removals. So this one cuts itself off.
+    pub fn set_disk_overflowing(&mut self, is_overflowing: bool) {
+        if !std::mem::replace(&mut self.is_disk_overflowing, is_overflowing) && is_overflowing {
+            tracing::error!("too much waits for the disk; ignoring other nodes until it is written");
+        }
+    }
+
     /// A peer's frame has waited so long that its batches are dropped.
     pub fn fall_behind(&mut self) {
         self.shared.cx.counters.late_frames += 1;
@@ -380,7 +394,9 @@ impl<S: Store> Owner<S> {
     /// Repair's frames have been waiting at this node for `unread_for`.
     pub fn tick(&mut self, unread_for: Duration) {
         let now = self.shared.cx.now();
-        self.send_heartbeats();
+        if !self.is_disk_overflowing {
+            self.send_heartbeats();
+        }
         let own_lag = self.shared.cx.own_lag();
         if self.shared.cx.peers.expire(now, own_lag) {
             // It may have died with a batch half sent.

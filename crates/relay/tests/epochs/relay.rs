@@ -82,6 +82,10 @@ impl Host for Surroundings {
         Duration::ZERO
     }
 
+    fn has_slow_majority(&self, _: GroupId) -> bool {
+        false
+    }
+
     fn own_lag(&self) -> Duration {
         Duration::ZERO
     }

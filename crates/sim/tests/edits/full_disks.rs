@@ -9,7 +9,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
-use crate::{await_key, meter, move_to, relay_of, request_from, team};
+use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
 
 pub fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
     let owner = world.federation().owner(relay(seat), group.shard());
@@ -267,6 +267,38 @@ fn a_once_full_relay_bears_witness_without_the_relay_whose_edit_it_turned_away()
 }
 
 #[test]
+fn so_it_does_after_a_restart() {
+    let (mut world, bob, group) = once_full_before_two_relays_die(&[]);
+    world.kill(relay(0));
+    world.start(relay(0));
+    assert_first_relay_bears_witness(world, bob, group);
+}
+
+/// Its two peers have the first edit that it turned away, and only the dead relays have the second.
+#[test]
+fn a_restarted_relay_remembers_the_last_edit_that_it_turned_away() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(4));
+    world.kill(bob);
+    set_full(&mut world, 0, group, true);
+    for (key, dying) in [("first", 1..3), ("second", 3..5)] {
+        let edit = world.set(ann, group, key, "1");
+        world.run_for(Duration::from_secs(3));
+        assert!(world.is_saved(edit));
+        dying.for_each(|seat| world.kill(relay(seat)));
+    }
+    world.kill(ann);
+    world.kill(relay(0));
+    (0..3).for_each(|seat| world.start(relay(seat)));
+    world.start(bob);
+    world.open(bob, group);
+    let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
+    assert!(!world.run_within(Duration::from_secs(30), is_synced));
+    assert!(world.board(bob, group).contains_key("first"));
+}
+
+#[test]
 fn but_not_while_its_two_peers_lack_that_edit_too() {
     let (mut world, bob, group) = once_full_before_two_relays_die(&[1, 2]);
     let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
@@ -324,4 +356,35 @@ fn a_node_whose_disk_hangs_copies_nothing_that_syncs_show_it_to_lack() {
     world.feed_node(hung, |core| core.set_disk_behind(false));
     world.run_until("it has caught up", |world| copied(world) >= before + 10);
     world.settle();
+}
+
+#[test]
+fn a_node_whose_disk_overflows_takes_no_epochs_and_still_serves_no_removed_device() {
+    let mut world = World::new(8);
+    let ([ann, bob, eve], group) = team(&mut world);
+    let hung = world.federation().owner(relay(1), group.shard());
+    move_to(&mut world, bob, relay(1));
+    pin(&mut world, eve, relay(1));
+    let set_hanging = |world: &mut World, hangs: bool| {
+        world.feed_node(hung, |core| {
+            core.set_disk_behind(hangs);
+            core.set_disk_overflowing(hangs);
+        })
+    };
+    // The acceptor's tables have capital letters.
+    let epoch_rows = |world: &mut World| world.store(hung).scan(&b"A"[..]..&b"Z"[..], usize::MAX);
+    set_hanging(&mut world, true);
+    world.run_for(ms(100));
+    let before = epoch_rows(&mut world);
+    world.commit(bob, group, Change::Rotate);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.set(ann, group, "secret", "1");
+    await_key(&mut world, bob, group, "secret");
+    world.run_for(Duration::from_secs(10));
+    assert!(epoch_rows(&mut world) == before, "epochs piled up behind the disk");
+
+    set_hanging(&mut world, false);
+    world.run_until("it has learnt them", |world| epoch_rows(world) != before);
+    world.settle();
+    assert!(!world.board(eve, group).contains_key("secret"));
 }

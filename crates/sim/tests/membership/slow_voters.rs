@@ -91,9 +91,7 @@ fn assert_syncs_take_two_writes(seed: u64) {
     }
 }
 
-/// A known issue: committers lose their turns until the relays' patience has doubled.
 #[test]
-#[should_panic(expected = "it took")]
 fn a_committer_keeps_its_turn_while_all_five_disks_are_slow() {
     (40..46).for_each(assert_changes_take_three_writes);
 }

@@ -131,7 +131,13 @@ impl DiskStore {
 
     /// Whether the disk has fallen behind. Take no new records while it has, or memory grows.
     pub fn is_backlogged(&self) -> bool {
-        self.backend.is_backlogged(self.active.bytes())
+        self.backend.excess_bytes(self.active.bytes()) > 0
+    }
+
+    /// Whether it is so far behind that nothing more should be written.
+    pub fn is_overflowing(&self) -> bool {
+        const MOST_EXCESS_BYTES: usize = 256 << 20;
+        self.backend.excess_bytes(self.active.bytes()) > MOST_EXCESS_BYTES
     }
 
     /// The table's size. The log adds up to about twice [`Options::tail_bytes`].

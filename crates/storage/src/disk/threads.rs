@@ -95,10 +95,11 @@ impl Threads {
         )
     }
 
-    pub(super) fn is_backlogged(&self, tail_bytes: usize) -> bool {
+    /// How much more waits for the disk than should.
+    pub(super) fn excess_bytes(&self, tail_bytes: usize) -> usize {
         let options = &self.shared.options;
-        self.shared.unsynced_bytes.load(Relaxed) > options.max_unsynced_bytes
-            || tail_bytes > options.backlog_bytes()
+        let unsynced = self.shared.unsynced_bytes.load(Relaxed).saturating_sub(options.max_unsynced_bytes);
+        unsynced.max(tail_bytes.saturating_sub(options.backlog_bytes()))
     }
 
     pub(super) fn scrubs_finished(&self) -> u64 {

@@ -168,6 +168,8 @@ pub enum EpochReply {
     Scarce {
         first: u64,
     },
+    /// To the committer. Every majority has a slow disk, so no other relay would be quicker.
+    SlowDisks,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -119,6 +119,8 @@ pub enum EpochPeerMessage {
         group: GroupId,
         value: Hash,
     },
+    /// The sender has sent this proposal's value again and again, last just before this, and has got no assent.
+    SharedInVain(Accept),
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -20,7 +20,7 @@ use super::replica::Replica;
 use super::upkeep::WIDE_GAP_KEYS;
 use super::vetting::{Verdict, Vetting};
 use super::{Context, Group, ask};
-use crate::membership::timers::{REHEARSAL_DELAY, TIME_PER_BYTE, VOTES_WITHIN};
+use crate::membership::timers::{REHEARSAL_DELAY, SLOWEST_COMMIT, TIME_PER_BYTE, VOTES_WITHIN};
 use crate::membership::{Host, Status};
 
 /// The relay prompts again with any that are dropped here.
@@ -61,6 +61,8 @@ pub(super) struct Committer {
     proposed: (u64, Time),
     /// An epoch, and the turns in it that ended with the work undone.
     failures: (u64, u32),
+    /// The last epoch in which a relay was given time for slow disks.
+    excused_in: Option<u64>,
     pub vetting: Vetting,
 }
 
@@ -89,6 +91,7 @@ impl Committer {
             uploaded: None,
             proposed: (0, Time(0)),
             failures: (0, 0),
+            excused_in: None,
             vetting: Vetting::default(),
         }
     }
@@ -392,6 +395,14 @@ impl Group {
         }
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_pool(intents_waiting);
+        }
+    }
+
+    /// A move would cost the device its turn. The relay may be lying, so this holds once for each epoch.
+    pub(super) fn handle_slow_disks(&mut self, host: &mut dyn Host) {
+        let Some(Replica { committer, member, .. }) = self.acting_replica() else { return };
+        if committer.has_work() && committer.excused_in.replace(member.epoch()) != Some(member.epoch()) {
+            host.excuse_until(host.clock().now + SLOWEST_COMMIT);
         }
     }
 

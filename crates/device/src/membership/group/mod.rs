@@ -360,6 +360,7 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
+            EpochReply::SlowDisks => self.handle_slow_disks(context.host),
             // The relay checks only so many new groups at once.
             EpochReply::Denied(Denial::CatchingUp) if self.info().status == Status::Creating => {
                 self.catch_up.handle_answer(context.host)

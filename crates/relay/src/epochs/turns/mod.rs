@@ -9,7 +9,7 @@ mod prompting;
 
 use std::collections::BTreeMap;
 
-use tessellate_wire::epoch::{Ballot, Claim};
+use tessellate_wire::epoch::{Ballot, Claim, EpochReply};
 use tessellate_wire::{DeviceId, NodeId, Set, Time};
 
 use super::busy::Group;
@@ -224,6 +224,8 @@ impl<H: Host> Group<'_, H> {
             self.turns.turn.is_some_and(|turn| (turn.session, turn.seat) == (caller.session, ballot.device));
         if !has_turn {
             self.tell_dismissed(caller.session);
+        } else if self.host.has_slow_majority(self.id) {
+            self.reply(caller.session, EpochReply::SlowDisks);
         }
         has_turn
     }
@@ -248,7 +250,11 @@ impl<H: Host> Group<'_, H> {
 
     /// Another ballot would only wait for the same relay again.
     fn awaits_slow_relay(&self) -> bool {
-        self.turns.active_at.is_some_and(|at| self.now < at + SLOWEST_ANSWER)
-            && (self.lacks_fourth_promise() || self.awaits_only_relays())
+        let is_within = |wait| self.turns.active_at.is_some_and(|at| self.now < at + wait);
+        // A proposal waits for assents and then for votes.
+        let writes = self.turns.steps.iter().map(|(_, phase)| if *phase == Phase::One { 1 } else { 2 }).max();
+        is_within(SLOWEST_ANSWER) && (self.lacks_fourth_promise() || self.awaits_only_relays())
+            || writes.is_some_and(|writes| is_within(SLOWEST_ANSWER * writes))
+                && self.host.has_slow_majority(self.id)
     }
 }

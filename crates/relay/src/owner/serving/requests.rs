@@ -160,6 +160,9 @@ impl<S: Store> Owner<S> {
                 self.shared.send_bases(caller.session, board, &bases)?;
             }
             Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
+            Request::Epoch { .. } if self.is_disk_overflowing => {
+                return Err(Refusal::Later { retry_ms: 1000 });
+            }
             Request::Epoch { group, request } => {
                 if matches!(request, EpochRequest::Create(_)) && self.shared.group(group).epoch().is_none() {
                     charge_group(&mut self.shared, caller)?;

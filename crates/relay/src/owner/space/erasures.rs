@@ -17,7 +17,8 @@ pub struct Erasures {
     pub bytes: u64,
     /// No entry is from before this.
     first_s: u64,
-    is_disk_short: bool,
+    /// What the disk has free beyond what the node tries to keep so, once that is known.
+    spare_bytes: Option<u64>,
 }
 
 /// It outlasts its board's rows when their shard leaves, and so takes their bytes off the budget in time.
@@ -35,13 +36,14 @@ impl Erasures {
 }
 
 impl<S: Store> Shared<S> {
-    pub fn set_disk_short(&mut self, is_short: bool) {
-        self.erasures.is_disk_short = is_short;
+    pub fn set_spare_disk(&mut self, bytes: u64) {
+        self.erasures.spare_bytes = Some(bytes);
     }
 
+    /// At least as much stays spare as is kept, so trims never get over half of the room that quotas leave.
     pub(super) fn has_budget_for(&self, bytes: u64) -> bool {
-        !self.erasures.is_disk_short
-            && self.erasures.bytes.saturating_add(bytes) <= self.cx.limits.keep_trimmed_bytes
+        let budget = self.cx.limits.keep_trimmed_bytes.min(self.erasures.spare_bytes.unwrap_or(u64::MAX));
+        self.erasures.bytes.saturating_add(bytes) <= budget
     }
 
     /// What was dropped until then may go. One wrong clock must not hasten that.

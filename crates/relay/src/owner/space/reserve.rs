@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use tessellate_storage::Store;
+use tessellate_wire::codec::{self, decode_first};
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
@@ -15,7 +16,7 @@ use crate::owner::Shared;
 use crate::owner::repair::claims::raise;
 use crate::owner::repair::follower::Follower;
 use crate::owner::repair::pulls::is_lacking;
-use crate::owner::rows::Table;
+use crate::owner::rows::{Table, parse};
 use crate::owner::vetting::SPARE_LOGS;
 
 const MAX_LISTED: usize = 65_536;
@@ -23,6 +24,8 @@ const MAX_LISTED: usize = 65_536;
 const PEERS_SHARE_BYTES: usize = 32 << 20;
 /// Roughly what the store spends on a run besides its records.
 const RUN_BYTES: usize = 256;
+/// Of the reserve, for writing down how far the offers reached.
+const NOTES_SHARE_BYTES: usize = 8 << 20;
 const REVIEWED_PER_TICK: usize = 256;
 /// Of [`Table::Repairing`].
 const TELLERS_ROW: &[u8] = b"tellers";
@@ -37,8 +40,12 @@ pub struct Reserve {
     short_of: Set<Topic>,
     /// The relays that offered them.
     tellers: RelaySet,
-    /// How far they reached, for the topics that have been listed since the node's start.
+    /// How far they reached, unless a restart has forgotten that.
     offered: Map<Topic, Heads>,
+    /// What their rows have taken since the node last had room.
+    noted_bytes: usize,
+    /// The topics whose rows lack that.
+    unnoted: Set<Topic>,
     to_review: VecDeque<Topic>,
     /// Boards whose readers have been told in this tick.
     told: Set<Topic>,
@@ -46,13 +53,22 @@ pub struct Reserve {
 
 impl Reserve {
     pub fn open(store: &impl Store, now: Time) -> Reserve {
-        let short_of: Set<Topic> = Table::TurnedAway.values(store).into_iter().collect();
+        let (mut short_of, mut offered): (Set<Topic>, Map<Topic, Heads>) = Default::default();
+        for (_, row) in Table::TurnedAway.scan_from(store, &[], usize::MAX) {
+            let (topic, heads) = decode_first(&row).expect("the row begins with its topic");
+            short_of.insert(topic);
+            if !heads.is_empty() {
+                offered.insert(topic, parse(heads));
+            }
+        }
         let stored =
             || Table::Repairing.get(store, TELLERS_ROW).unwrap_or(RelayId::ALL.into_iter().collect());
         Reserve {
             tellers: if short_of.is_empty() { RelaySet::default() } else { stored() },
-            offered: Map::default(),
-            to_review: VecDeque::new(),
+            to_review: offered.keys().copied().collect(),
+            offered,
+            noted_bytes: 0,
+            unnoted: Set::default(),
             is_reached: false,
             taken: [0; RELAYS],
             short_at: (!short_of.is_empty()).then_some(now),
@@ -76,7 +92,7 @@ impl Reserve {
     /// Returns whether the disk has just got room again.
     pub fn set_reached(&mut self, is_reached: bool) -> bool {
         if !is_reached {
-            self.taken = [0; RELAYS];
+            (self.taken, self.noted_bytes) = ([0; RELAYS], 0);
         }
         std::mem::replace(&mut self.is_reached, is_reached) && !is_reached
     }
@@ -98,12 +114,18 @@ impl Reserve {
             return false;
         }
         self.short_at = Some(shared.cx.now());
-        if self.short_of.len() < room_for(&topic) && self.short_of.insert(topic) {
-            Table::TurnedAway.put(&mut shared.store, &topic.key(), &topic);
+        let is_new = self.short_of.len() < room_for(&topic) && self.short_of.insert(topic);
+        if is_new {
             self.offered.insert(topic, Heads::new());
             self.to_review.push_back(topic);
         }
-        self.offered.entry(topic).and_modify(|offered| raise(offered, heads.to_vec()));
+        if let Some(offered) = self.offered.get_mut(&topic) {
+            let before = offered.clone();
+            raise(offered, heads.to_vec());
+            if is_new || *offered != before {
+                self.note(shared, topic);
+            }
+        }
         if self.tellers.insert(teller) && shared.cx.federation.features.contains(Features::SAFEGUARDS) {
             Table::Repairing.put(&mut shared.store, TELLERS_ROW, &self.tellers);
         }
@@ -119,6 +141,10 @@ impl Reserve {
     /// what it turned away: it has caught up with those that offered it, or it holds what they named.
     pub fn tick<S: Store>(&mut self, shared: &mut Shared<S>, follower: &Follower) {
         self.told = Set::default();
+        if !self.is_reached {
+            let due: Vec<Topic> = self.unnoted.iter().copied().take(REVIEWED_PER_TICK).collect();
+            due.into_iter().for_each(|topic| self.note(shared, topic));
+        }
         // During a repair the list is all that keeps the node from vouching for those topics.
         let is_due = |at: &Time| follower.has_made_up_for(&shared.cx.peers, *at) && !follower.is_repairing();
         let Some(at) = self.short_at.filter(is_due) else { return };
@@ -133,8 +159,22 @@ impl Reserve {
             self.strike_off_held(shared);
         }
         if self.short_of.is_empty() {
-            (self.short_at, self.tellers, self.offered, self.to_review) = Default::default();
+            (self.short_at, self.tellers, self.offered, self.unnoted, self.to_review) = Default::default();
             Table::Repairing.delete(&mut shared.store, TELLERS_ROW);
+        }
+    }
+
+    /// The topic's row has all that was offered, or else no heads. Older ones would end its gap too soon.
+    fn note<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic) {
+        let (store, heads) = (&mut shared.store, &self.offered[&topic]);
+        if self.noted_bytes < NOTES_SHARE_BYTES
+            && shared.cx.federation.features.contains(Features::SAFEGUARDS)
+        {
+            self.noted_bytes += if self.is_reached { codec::size_of(heads) + RUN_BYTES } else { 0 };
+            self.unnoted.remove(&topic);
+            Table::TurnedAway.put(store, &topic.key(), &(topic, heads));
+        } else if self.unnoted.insert(topic) {
+            Table::TurnedAway.put(store, &topic.key(), &topic);
         }
     }
 
@@ -147,6 +187,7 @@ impl Reserve {
                 self.to_review.push_back(topic);
             } else {
                 self.offered.remove(&topic);
+                self.unnoted.remove(&topic);
                 self.short_of.remove(&topic);
                 Table::TurnedAway.delete(&mut shared.store, &topic.key());
             }

@@ -132,9 +132,28 @@ fn with_the_budget_spent_trims_wait_until_the_group_is_full_and_the_disk_stays_b
 fn a_disk_that_runs_short_stays_bounded_whatever_the_budget() {
     churn(1 << 30, |world, group, round| {
         for node in world.nodes() {
-            world.feed_node(node, |core| core.set_disk_short(true));
+            world.feed_node(node, |core| core.set_spare_disk(0));
         }
         assert!(blobs(world, group) <= 8, "{} blobs are kept in round {round}", blobs(world, group));
+    });
+}
+
+/// The disks hold eleven of the group's attachments, and its quota two. The budget would allow thousands.
+#[test]
+fn what_is_kept_leaves_room_on_a_disk_that_is_smaller_than_the_budget() {
+    churn(1 << 30, |world, group, round| {
+        let store = world.store(world.federation().owner(relay(0), group.shard()));
+        let mut spare: u64 = 11 * 450_000;
+        for topic in store.topics(&[], usize::MAX) {
+            for span in store.logs(&topic) {
+                let run = store.read(&topic, span.log, span.base.position, usize::MAX);
+                spare = spare.saturating_sub(run.map_or(0, |run| run.records.0.len() as u64));
+            }
+        }
+        assert!(spare > 0, "trims have filled the disk in round {round}");
+        for node in world.nodes() {
+            world.feed_node(node, |core| core.set_spare_disk(spare));
+        }
     });
 }
 
@@ -143,7 +162,7 @@ fn a_disk_that_runs_short_still_keeps_a_quiet_groups_trim_for_its_day() {
     let mut world = world(6, |_| {});
     let ([ann, _], group) = team(&mut world);
     for node in world.nodes() {
-        world.feed_node(node, |core| core.set_disk_short(true));
+        world.feed_node(node, |core| core.set_spare_disk(0));
     }
     let attachment = add_attachment(&mut world, ann, group, 100_000);
     remove_attachment(&mut world, ann, group, attachment);
