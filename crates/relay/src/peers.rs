@@ -240,7 +240,7 @@ impl Peers {
         let up = || self.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node);
         let relays: RelaySet = up().map(|node| node.relay).collect();
         let full: RelaySet = up().filter(|node| self.is_trunk_full(*node)).map(|node| node.relay).collect();
-        full.len() >= relays.len().clamp(1, 2)
+        2 * full.len() > relays.len()
     }
 
     /// Whether some batches have to go to a slow peer that has asked for none.

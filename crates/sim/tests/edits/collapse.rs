@@ -50,6 +50,15 @@ impl Town {
         assert!(prompt > 0.8, "only {prompt:.2} of the edits are prompt {seconds} s after {fault}");
     }
 
+    /// How many edits some member of their team has yet to see.
+    fn lacking(&self) -> usize {
+        let is_lacking = |key: &usize| {
+            let (devices, group) = self.teams[key % self.teams.len()];
+            !devices.iter().all(|device| self.world.board(*device, group).contains_key(&key.to_string()))
+        };
+        (1..=self.typed).filter(is_lacking).count()
+    }
+
     /// Returns the share of the edits that were saved and seen by their teams within three seconds.
     fn type_for(&mut self, seconds: usize, per_s: usize) -> f64 {
         let (mut edits, mut prompt): (Vec<(usize, EditId)>, usize) = (Vec::new(), 0);
@@ -69,7 +78,7 @@ impl Town {
     }
 }
 
-/// One town plays all three, since founding it takes longer than they do. Its owners need about 0.0025 of a processor.
+/// One town plays them all, since founding it takes longer than they do. Its owners need about 0.0025 of a processor.
 #[test]
 fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
     let mut town = Town::new(1, 2, 0.004);
@@ -85,4 +94,15 @@ fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
 
     town.type_for(30, 5 * EDITS_PER_S);
     town.assert_prompt_after(30, "a burst");
+
+    // Devices lack edits at the end of this, but only since they are late.
+    town.world.starve(NodeId { relay: RelayId::ALL[0], number: 1 }, 0.004);
+    town.world.plan_moves(RelayId::ALL[0], &[0, 1]);
+    town.world.nodes().into_iter().for_each(|node| town.world.tell_map(node));
+    town.type_for(15, 8 * EDITS_PER_S);
+    println!("LACK {}", town.lacking());
+    town.world.run_for(Duration::from_secs(40));
+    assert_eq!(town.lacking(), 0, "edits are missing after a move of shards in a burst");
+    town.world.stop_starving(RelayId::ALL[0]);
+    town.world.run_until("the move has ended", |world| world.has_handed_over(RelayId::ALL[0]));
 }

@@ -31,9 +31,7 @@ fn congest(world: &mut World, seats: &[usize]) {
     world.run_for(Duration::from_secs(1));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it calls itself congested")]
 fn a_relay_with_two_clear_trunks_is_not_congested() {
     let mut world = World::new(1);
     let ([ann], group) = team(&mut world);
