@@ -81,6 +81,8 @@ pub struct Device<S, D> {
     renewal_retries: Map<BoardId, Time>,
     /// Own versions whose uploads relays have refused.
     refused_versions: BTreeSet<crate::VersionId>,
+    /// Those found unsaved since the last turn. Each that is awaited is asked about after every turn.
+    awaited_versions: BTreeSet<crate::VersionId>,
     /// The own uploads that may have to be given up, once their board's running sync has ended.
     doubtful_uploads: Map<BoardId, BTreeSet<tessellate_wire::BlobId>>,
     /// Those that keep a copy for an automatic version until the date is known.
@@ -266,6 +268,7 @@ impl<S: Store, D: Document> Device<S, D> {
             renewal: Default::default(),
             renewal_retries: Map::default(),
             refused_versions: BTreeSet::new(),
+            awaited_versions: BTreeSet::new(),
             doubtful_uploads: Map::default(),
             undated_boards: Vec::new(),
             reported: Connectivity::Offline,

@@ -50,6 +50,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let now = self.core.context.now();
         self.release_overdue(now);
         self.date_copies();
+        self.awaited_versions.clear();
         while self.change_session(now) | self.work(now) {}
         self.spaces.lists.flush(&mut self.core.context);
         self.report_lists();

@@ -1,6 +1,6 @@
 //! The secrets of the invite links that this device made, kept so that its user can copy one again.
 
-use tessellate_wire::{DeviceId, GroupId};
+use tessellate_wire::{DeviceId, GroupId, Set};
 
 use super::{Asked, Host, InviteLink, Membership};
 use crate::rows::Table;
@@ -18,10 +18,10 @@ impl Membership {
 
     /// Also erases the group's links that have ended.
     pub(super) fn keep_link(&mut self, host: &mut impl Host, link: &InviteLink) {
-        let live: Vec<_> =
+        let live: Set<_> =
             self.live_invites(host, link.group).into_iter().map(|id| link_key(link.group, id)).collect();
         for (key, _) in host.rows().scan_bytes(&Table::Links.of(&link.group)) {
-            if !live.iter().any(|live| *live == key) {
+            if !live.contains(&key[..]) {
                 host.rows_mut().delete(key.into());
             }
         }
