@@ -43,3 +43,8 @@ That points to the load machine, and does not prove the product right.
 **The first run's violations are not traced.** Three devices of small teams had been catching up since second 15, in a run in which 830 teams joined late.
 
 **Wrong guess.** Four workers' last lines of progress showed few groups, and we looked for a stall in set-up. They had simply finished before their next line.
+
+## The readers that never caught up
+
+We could not make that show in the simulator. A team of 150 was founded at once, with typing and a rotation every 1.5 s. Ten readers returned after a minute, and the slowest ran for 20 ms in every 3.6 s. All were synced within 7.3 s, and ended with every key of the board.
+So epochs that come faster than a reader's turns do not keep it from syncing. The simulator charges devices no processor time, so a reader that gets less than its epochs cost remains the likely cause. Teams of 2,000 were not run again.

@@ -68,4 +68,26 @@ The tester's case has 2,600 devices, 100 edits a second, and one owner and two g
 
 ## What it does not do
 
-With 0.003, which is about 80% load, a pause takes 30 s to clear. Edits have no budget, so a lasting excess of edits alone still makes turns long.
+With 0.003, which is about 80% load, a pause takes 30 s to clear.
+
+## A lasting excess of edits
+
+**Batches are now spaced by four times what a node's wait exceeds 64 ms, up to 500 ms.** They were at most 32 ms apart, so a node with long turns sealed one in each, and all five paid its signatures.
+The town typed 60 edits a second on 0.004 of a processor. Each cell has the prompt share in four spells of one run, and then in a calm one 10 s later.
+
+| Rule | Separate gateways | One node a relay |
+|---|---|---|
+| Before | .93 .20 .24 .05, then 1 | .62 .04 .04 .24, then .56 |
+| [A budget for edits](owners-recover-by-themselves/a-budget-for-edits.patch), with sessions in turn | .93 .14 .21 .04, then 1 | .61 .06 .04 .03, then .20 |
+| The same at three times the price | .81 .01 0 0, then 1 | .33 .06 0 .02, then .10 |
+| Twice the wait apart, and every class damped | 1 .82 .40 .85, then 1 | .41 0 0 0, then 0 |
+| Twice the wait apart | 1 .94 .94 .97, then 1 | .99 .07 .10 .02, then .46 |
+| **Kept** | .90 over 30 s, against .33 before | .99 0 .15 .24, then .66 |
+
+We had guessed that the owner's own edits were the cost. The budget shows that they are not. The kept rule differs from the row above it in leaving a calm node alone.
+It costs an edit up to 0.5 s while waits are long, and for some seconds after. It was not measured on real processes, and it does not help a node that also writes to every device's socket.
+
+## A move of shards in an overload
+
+An overloaded run with a move once ended with devices that lacked saved edits. We moved half of a relay's shards at five times the edits, on 0.003 of a processor.
+In four seeds, devices lacked 480 to 934 of 1,500 edits when the typing ended, and none 20 s later. So they were late, and not lost. The script now ends with such a move.

@@ -133,8 +133,8 @@ The last also passed the simulator's scripts, 2,000 seeds and `audit/narrow.py`.
 
 ## Two slow peers make a healthy node call itself congested
 
-**Open.** A model tester delayed the trunks of two nodes by 0.5 s each way, and paused a third. Editors stalled for 6.6 to 7.0 s in three runs, against 0.6 to 1.4 s before this fix.
+A model tester delayed the trunks of two nodes by 0.5 s each way, and paused a third. Editors stalled for 6.6 to 7.0 s in three runs, against 0.6 to 1.4 s before this fix.
 The cause is inferred: full trunks to two relays count as congestion, although two others are clear, and devices then allow each answer 6 s more.
 
-Requiring that fewer than two relays have clear trunks may mend it. There was no time to try that against `audit/narrow.py`, whose margin is thin. We kept the fix, since the old stall lasted for minutes.
-`a_relay_with_two_clear_trunks_is_not_congested` is expected to fail.
+**Fix.** Most of the trunks to relays in reach must be full, so three of four. `a_relay_with_two_clear_trunks_is_not_congested` passes.
+Neither the tester's case nor `audit/narrow.py`, whose margin is thin, has been run on real processes since.

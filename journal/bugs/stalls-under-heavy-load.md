@@ -59,3 +59,18 @@ In the one that we traced, the furthest device reached the empty relay 0.8 s aft
 
 On later code the script's own seed waits 1.7 s. The slowest editor's time goes in round trips of 240 ms: the greeting, a second subscription, the fetch, and sending 16 KB again.
 The second subscription is needed because the relay, which has only just started, puts the first off. We changed nothing, and did not repeat the 40 seeds.
+
+## Spacing batches by the reported wait
+
+These are medians of nine runs' longest stall, in seconds, with batches up to 500 ms apart. No row makes a script pass.
+
+| Change | No fault | Two of three starved | After an outage | Three paused | One silent |
+|---|---|---|---|---|---|
+| None | 3.0 | 5.0 | 8.2 | 7.0 | 6.2 |
+| **[The rule that was kept](../owners-recover-by-themselves.md#a-lasting-excess-of-edits)** | 1.8 | 3.4 | 7.4 | 5.4 | 5.2 |
+| Every class's grant is damped | 7.0 | 5.4 | 8.6 | 10 | 10 |
+| That, and batches eight waits apart | 1.0 | 3.0 | 7.2 | 5.4 | 3.4 |
+| No empty receipt while work waits 50 ms | 1.8 | 5.6 | 9.0 | 7.0 | 6.8 |
+
+The last row came from tracing `a_starved_node_signs_no_receipt_that_covers_nothing`. A node is starved only beside two relays with more time, so it stops being so when the script kills those.
+All 130 partial receipts of six seeds came from nodes that were not starved by that rule. So the rule holds, and the script's ratio counts receipts that it does not govern. It passed for 16 seeds.

@@ -21,7 +21,7 @@ use crate::owner::charge_token;
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
-use crate::timers::{STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
+use crate::timers::{OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
 use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
@@ -507,7 +507,8 @@ fn frame_cost(frame: &[u8]) -> usize {
 }
 
 /// A batch costs each relay two signatures, a sync and some packets, whatever it carries. So a node whose work waits
-/// is served sooner by fewer batches.
+/// is served sooner by fewer batches. In an overload each turn would have one, unless they are several waits apart.
 fn spacing_for(wait: Duration) -> Duration {
-    WIDEST_SPACING.min(wait / 2)
+    let overload = wait.saturating_sub(2 * WIDEST_SPACING);
+    OVERLOADED_SPACING.min(WIDEST_SPACING.min(wait / 2) + 4 * overload)
 }

@@ -11,8 +11,10 @@ pub const SWEEP: Duration = Duration::from_secs(5);
 pub const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// A sync that nobody waits for starts, if it has found none to share.
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
-/// A batch is sealed, however long the node's work waits.
+/// A batch is sealed, unless the node's work waits over twice as long.
 pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
+/// It is sealed however long that waits.
+pub const OVERLOADED_SPACING: Duration = Duration::from_millis(500);
 /// Work keeps waiting this long at a node with far less processor time than others: it is starved.
 pub const STARVED_WAIT: Duration = Duration::from_millis(50);
 /// A starved node takes its next beat, or is sent a batch that needs it. Meanwhile it leaves its machine to others.

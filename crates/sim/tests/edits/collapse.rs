@@ -92,7 +92,8 @@ fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
     town.world.devices().into_iter().for_each(|device| town.world.reset_connections(device));
     town.assert_prompt_after(10, "a storm");
 
-    town.type_for(30, 5 * EDITS_PER_S);
+    let prompt = town.type_for(30, 6 * EDITS_PER_S);
+    assert!(prompt > 0.7, "only {prompt:.2} of the edits are prompt during a burst");
     town.assert_prompt_after(30, "a burst");
 
     // Devices lack edits at the end of this, but only since they are late.
@@ -100,7 +101,6 @@ fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
     town.world.plan_moves(RelayId::ALL[0], &[0, 1]);
     town.world.nodes().into_iter().for_each(|node| town.world.tell_map(node));
     town.type_for(15, 8 * EDITS_PER_S);
-    println!("LACK {}", town.lacking());
     town.world.run_for(Duration::from_secs(40));
     assert_eq!(town.lacking(), 0, "edits are missing after a move of shards in a burst");
     town.world.stop_starving(RelayId::ALL[0]);
