@@ -26,3 +26,6 @@ In each case, what one honest relay has taken the others must take too. That hol
 A batch with an author that was never admitted would be signed proof against its origin. Origins would then have to check every signature. With tokens that name no user even that gives nothing, as the guarantees say.
 
 **What is bounded.** What a peer can make a relay hold in memory, the work for each byte, every group's quota, and the reserve, so that the relay goes on voting.
+
+**A second look built nothing either.** Two more obstacles stand before the design above. A liar can shape its junk to miss a sample that digests draw. With a secret sample, an honest relay passes on junk that it has missed and a peer then finds, so blame needs the origin's signature on every pulled run.
+Where tokens name no user, no fix exists: the liar has seen one, and can connect to the honest relays as any number of users.

@@ -275,7 +275,10 @@ impl Offers {
             choices.push(Choice { notice: notice.clone(), backing, needs_vouchers });
         }
         for (header, notice) in notices.iter().filter(|(header, _)| Stance::of(header) == Stance::Presents) {
-            if choices.iter().all(|choice| choice.notice != *notice)
+            // A sole writer's confirmation counts for nothing at the relays that heard of its add first.
+            let is_doubtful = |choice: &Choice| choice.backing == Backing::OneUser && choice.needs_vouchers;
+            let known = choices.iter().position(|choice| choice.notice == *notice);
+            if known.is_none_or(|index| is_doubtful(&choices[index]))
                 && could_write(core, board, header)
                 && is_wanted(notice)
                 && let Some(inputs) = &notice.inputs
@@ -285,7 +288,12 @@ impl Offers {
                     Endorsement { board, snapshot: SnapshotNotice::presented_digest(notice.digest()) };
                 let needs_vouchers =
                     !is_admin(core, board, header.author) && !self.is_endorsed(core, statement);
-                choices.push(Choice { notice: notice.clone(), backing: Backing::Inviter, needs_vouchers });
+                let choice = Choice { notice: notice.clone(), backing: Backing::Inviter, needs_vouchers };
+                match known {
+                    None => choices.push(choice),
+                    Some(index) if !needs_vouchers => choices[index] = choice,
+                    Some(_) => {}
+                }
             }
         }
         choices
