@@ -147,7 +147,7 @@ impl Endings {
 #[cfg(test)]
 mod tests {
     use tessellate_wire::log::{Head, LogId};
-    use tessellate_wire::{GroupId, RelayId, decode};
+    use tessellate_wire::{GroupId, RelayId, decode, encode};
 
     use super::*;
     use crate::board::replica::Replica;
@@ -156,7 +156,7 @@ mod tests {
     fn a_large_edit_precedes_the_rest_of_its_log_under_the_logs_new_name() {
         let (log, end) =
             (LogId { relay: RelayId::ALL[0], run: 1 }, Head { position: 2, hash: Hash([2; 32]) });
-        let (branch, name) = (log.branch(&end.hash), decode(&[1; 32]).unwrap());
+        let (branch, name) = (log.branch(&end.hash), decode(&encode(&end.hash)).unwrap());
         let (mut replica, mut renaming) = (Replica::new(GroupId([0; 32]).first_board()), Renaming::default());
         replica.endings.note_fragment(name, 2, 0, (log, 2));
         replica.endings.note_merged(name);
