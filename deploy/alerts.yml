@@ -118,6 +118,12 @@ groups:
         annotations:
           summary: The node keeps refusing with {{ $labels.reason }}. Look at operator top.
 
+      - alert: TessellateBucketKeepsVersions
+        expr: tessellate_bucket_keeps_versions == 1
+        labels: { severity: warning }
+        annotations:
+          summary: Erased attachments stay in the bucket. Turn its versioning off, and delete the old versions.
+
       - alert: TessellateBucketFailing
         expr: tessellate_bucket_failing == 1 and rate(tessellate_bucket_failures_total[5m]) > 0
         for: 10m

@@ -1,6 +1,6 @@
 # Gathering the votes of shards that move too fast
 
-This was built, forked groups, and was undone before any release had it. [The patch](gathering-votes.patch) keeps it.
+The first design forked groups, and was undone before any release had it. [The patch](gathering-votes.patch) keeps it. [The second](#the-second-design) is in use.
 
 ## Problem
 
@@ -55,3 +55,23 @@ One limit is older than gathering: a backup from within a node's own tenure, res
 The price is the wait that this entry began with. If three relays force a shard on before its handover has ended, it stops until operators vouch. The commands refuse such a map without `--unchecked`, and `status` reports the shard.
 
 `no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_votes` plays 30 sequences in which the node in between votes and then loses its disk. With gathering it failed at the third, a backup restored across a reboot, which is one more way to the fork. Its first sequence, with an emptied disk, passed even then, so it may not meet the tester's two ways. Any further attempt has to pass it.
+
+## The second design
+
+Every option above asked how one relay could prove that it has all its votes, and none can. But the proof is needed only because recovery hears three of four peers, among whom there may be just one voter.
+If it hears all five relays, it hears all three voters. So gathered votes now never count towards a majority, and no node claims anything about a disk that it may have had. [The manual](../docs/consensus.md#gathering) has the rule.
+The first design forked with one hidden loss beside one lost disk. This one needs all three voters to lose the vote, and then no rule could find it.
+
+What is left to choose is when to wait for good instead, as 0.6.0 did after three lost disks.
+
+| Option | Outcome |
+|---|---|
+| Always go on once all five have reported. | Three emptied disks would fork a group silently. So would three paused nodes that their maps had dropped, with no disk lost. |
+| Require a disk that was once whole at each relay. | That mends the first case and not the second. |
+| Also require every later life to be on a gathered disk. | Chosen. A node votes only after three relays have recorded its life, and ledgers now keep each node's last life. This is only a further guard, so a life that is forgotten does no harm by itself. |
+| Allow no lost relay at all. | Two hurried moves beside one lost disk would stop a group, within the tolerated faults. One is allowed. |
+
+A vouch is now the same kind of report. It used to make a disk intact, so one wrong vouch beside one lost disk forked a group. Asking peers for this relay's newest vote would not have helped, since they keep no votes of others.
+
+With one of three disks in between lost, in each of three ways, the group went on with the chosen change. With all three lost nobody voted. The 30 sequences that broke the first design pass, as do the 48 that began this entry.
+The price is that gathering and vouching wait for all five relays.

@@ -28,3 +28,15 @@ An honest user can be refused at a node that it has never used while a thief kee
 `Holder` encodes its first two cases as the `Option` that it replaces did, so stored tokens and servers that sign them need no change.
 
 A model tester found that two tokens with the same limit and expiry were one token, with one allowance, since Ed25519 signs alike each time. Such a grant now has a serial.
+
+## Counting across nodes
+
+This is still open, and `a_tokens_limit_holds_for_all_nodes_together` is expected to fail. These ways were reasoned through, and none was built.
+
+| Option | Why not |
+|---|---|
+| Give each node a share of the limit. | A user counts at every node that it has used, and one region may have all of an app's newcomers. Tokens of 0.6 would admit far fewer than they say. |
+| Count at one owner in each relay. | Every greeting would wait for that node, and the thief still gets five allowances. |
+| Have relays tell each other whom they have admitted. | One lying relay could then spend any token's allowance at the other four, and keep all newcomers out. |
+
+That a store's key cannot be changed was listed with this bug. The manual says so, and a call to change it would be a feature. It would not help against a thief who has the files, which takes a revocation.

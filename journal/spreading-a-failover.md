@@ -63,3 +63,6 @@ Neither this nor the last change was timed on real processes.
 
 With 900 ms for each sync at one relay, a lone typist's edits are seen as quickly as ever. Two who answer each other's edits at once ask witnesses many times a second, and some of their edits took 0.25 to 1.3 s.
 Witnesses wait for the disk, so we suspect [what an edit builds on](what-an-edit-builds-on.md). We did not trace it further.
+
+`a_slow_disk_does_not_delay_two_who_answer_each_other` shows it, and is expected to fail. Moves of shards were listed with it, but in three simulated runs each of a planned and a forced move, five typists saw every edit within 0.4 s.
+The storm's 1.5 s and the saves of 18 s were single runs on real processes, and no script shows them.

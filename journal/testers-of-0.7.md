@@ -153,7 +153,6 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 - In Firefox, a download that did not fit left 3 MB of a quota of 20, and its rejection had no `code`.
 - A second change of token keys stalled the package for 20 s. `Renewal::retries` seems not to be reset by getting online.
 - With two relays half cut off, single commands took up to 35 s on an overloaded machine.
-- A PROXY v2 `LOCAL` header with a family and no addresses was refused.
 - On 0.6.0, a first board's date was 0 after all five relays were refilled, and `status` said `can_vote` in the manual's second case for `vouch`. Later fixes may cover both.
 - Two clusters never became ready, probably because their ports clashed.
 
@@ -166,11 +165,7 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 - A revocation may be called refused and still take effect (`send_revocation`, read on 0.6.0).
 - The package's `saved` does not wait for another's unsaved copy of preloaded content.
-- A start that fails after `take_vouched_shards` uses up the vouch silently.
-- The proof of a current disk is named after `listen.trunks`, so a folder from just before a change of port should boot as current.
-- On 0.6.0, `apply --gone` for an heir that got no shard first finishes the plan, so the healthy owner should lose its votes.
-- `node --check` takes any `x-amz-version-id` for versioning. Cloudflare R2 may send one without keeping versions, which would block `rolling-restart`.
-- `NoSuchBucket` counts as a lost object, operators' commands ignore the lasting name, and unblocked users count for good.
+- Operators' commands ignore the lasting name, which has no trunk port. With a file that names no living node, they fail until it is merged.
 
 ### What the fixes' authors would do next
 
@@ -183,4 +178,4 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 | Syncing | Have witnesses sign the federation's features, and leave a relay that drops promises. | Many more fresh seeds, and the order in which a device tries relays |
 | The package | Make `once` the only way to define a call. | Tiptap, BlockNote, Lexical's links, typing during a restore, two providers with subdocuments, `whenLoaded` offline, and Firefox with a broken list and a full quota |
 | Overload | Report slow disks to devices. | The whole peak, and the cases of overload three times each on the final code |
-| Operators | Sign again at each rotation, put a disk's id in the signed map, and bound what one relay stores at another. | `--first-boot`, bind mounts, and two federations at one bucket's URL |
+| Operators | Sign again at each rotation, and bound what one relay stores at another. | `--first-boot`, bind mounts, and two federations at one bucket's URL |

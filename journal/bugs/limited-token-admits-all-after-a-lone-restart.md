@@ -6,8 +6,8 @@
 
 **Cause.** Without an agreed date the debt was dated 1970, and was then judged by the machine's own date.
 
-**Fix.** An admission is spent by the machine's own date until one is agreed. Users' monthly allowances still are not, because a wrong date there would refuse their work for weeks.
+**Fix.** What is spent without an agreed date is kept apart, with no date, and counts in full. It is dated once the date is agreed. A first fix used the machine's own date, and so had to leave out users' monthly allowances, where a wrong date would refuse work for weeks.
 
-**Test.** `a_node_that_restarts_alone_keeps_to_a_tokens_limit`.
+**Tests.** `a_node_that_restarts_alone_keeps_to_a_tokens_limit` and `nodes_without_an_agreed_date_keep_to_a_users_allowance`.
 
-**Cost.** A lone node whose clock is weeks ahead can send that token's newcomers to other nodes for as long.
+**Cost.** Such a debt does not shrink until the node has a date.

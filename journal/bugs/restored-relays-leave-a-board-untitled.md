@@ -1,6 +1,6 @@
 # After all five relays are restored, a later board has no title
 
-**Open.** A model tester found it at 230106d0. It takes more faults than the promises cover, and follows the manual's steps for [disasters](../../docs/disasters.md).
+A model tester found it at 230106d0. It takes more faults than the promises cover, and follows the manual's steps for [disasters](../../docs/disasters.md).
 
 **How it shows.**
 
@@ -12,6 +12,10 @@
 
 Bob's `board list` has the new board with an empty title, in 4 of 4 runs. In 1 of 2 runs the renamed board also kept its old title. If Alice also runs `board list`, all titles are right.
 
-**Cause.** It is not traced. A title seems to be published again only when the group's index is synced (`crates/device/src/device/spaces/index.rs`). `Session::prepare_list` does that, and `sync` does not.
+**Cause.** A title is published again only when the group's index is synced (`crates/device/src/device/spaces/index.rs`). `Session::prepare_list` does that, and `sync` did not.
 
-**Fix and test.** Neither has been tried.
+**Fix.** `sync` also syncs each index that the device holds. In three of six runs it took a second `sync`, since the title still lay in the outbox with two receipts, and no command waits for such an edit.
+
+**Test.** `sync_gives_restored_relays_the_later_titles`.
+
+**Cost.** One more round of witnesses in a `sync`, for all spaces at once.

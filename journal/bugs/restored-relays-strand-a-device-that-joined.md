@@ -11,3 +11,6 @@
 **Tests.** `a_device_that_has_let_itself_in_hands_that_epoch_back`.
 
 **Cost.** One more fetch, of up to 16 epochs, before such a device's first sync ends.
+
+**Still open.** A device that is over 16 to 48 changes ahead waits for good, and a viewer cannot hand in what only it holds. Either fix has every device keep all epochs or all signed records for ever, since a backup may be of any age, and neither was built.
+`a_device_that_is_far_ahead_of_restored_relays_carries_on` and `a_viewer_supplies_what_only_it_holds_to_restored_relays` are expected to fail.

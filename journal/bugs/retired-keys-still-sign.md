@@ -46,5 +46,11 @@ These would narrow the attacks without closing them, and were not built:
 | Have devices ask two current relays about a certificate with a retired key | It adds a round of witnesses to every start in an idle group, and a device with one relay in reach must go on anyway. |
 | Take such an epoch back only at a relay that has rebooted | Every relay has, sooner or later. |
 
-**Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count` and `three_retired_keys_bring_no_epoch_to_a_group_that_has_had_none_since` are expected to fail.
+**Fix, for what devices carry.** A restore of all five needs no operator's word after all, since it shows: four or more relays begin new lives while one node recovers. The filter that was undone is therefore back, except for 90 days after that.
+A relay that turns such an epoch away asks its peers for it. The cost is that two relays which are cut off cannot be handed an epoch of which two signers have rotated since, so edits in that epoch wait there.
+
+A lying relay can still bring such an epoch, to peers and to its own devices. Asking for a second peer's word was worked through and not built: `Holds` names only a peer's newest epoch, so every refill would have to fetch each old history twice, and the liar's devices would be misled all the same.
+For late edits, devices must agree on which count, so a relay's denial that comes later cannot help. They would have to refuse every receipt under a retired key until the new key has signed it again, while devices of 0.6 in the same group accept it. That was not built either.
+
+**Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count` and `a_liar_with_two_retired_keys_brings_no_epoch_to_a_group_that_has_had_none_since` are expected to fail.
 The first twin is in `crates/sim/tests/narrow_races.rs`.

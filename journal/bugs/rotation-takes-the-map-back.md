@@ -6,8 +6,10 @@
 
 **Cause.** A proposal carries a map, a new key's map always wins, and no command compared the versions.
 
-**Fix.** `endorse` and `amend` refuse a rotation with an older map. A proposal that gives a seat to the same name anew says so, since its map is rightly the first. `endorse` also refuses a replacement that fewer than three relays could fill. A map that is signed after the last endorsement is noticed only if the file for `amend` has it.
+**Fix.** `endorse` and `amend` refuse a rotation with an older map. A proposal that gives a seat to the same name anew says so, since its map is rightly the first. `endorse` also refuses a replacement that fewer than three relays could fill.
 
-**Test.** `a_rotation_that_would_take_the_map_back_is_refused` and `no_operator_is_replaced_while_too_few_others_could_refill_its_seat`.
+A second model tester ran `amend` on another operator's file, which never has the newer map, and the relay was out again. No check of a file can close that, so a node that holds both keys now signs its own newer map with the new one.
+
+**Test.** `nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file`, `a_rotation_that_would_take_the_map_back_is_refused` and `no_operator_is_replaced_while_too_few_others_could_refill_its_seat`.
 
 **Cost.** A replacement under the same name needs release 0.7 for all three commands.

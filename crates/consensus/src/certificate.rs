@@ -25,6 +25,12 @@ pub fn is_valid_certificate(federation: &Federation, certificate: &Certificate) 
         })
 }
 
+/// Whether whoever holds retired keys could have made it, with the help of one relay at most.
+#[must_use]
+pub fn rests_on_retired_keys(federation: &Federation, certificate: &Certificate) -> bool {
+    certificate.votes.iter().filter(|vote| !vote.has_current_key(federation)).count() > 1
+}
+
 /// Whether two of its votes are under keys that were retired before the group's `newest` epoch, as two of that one's
 /// voters say. It is then of no later epoch. One of either would let a liar void a sound certificate.
 ///
@@ -36,7 +42,9 @@ pub fn is_backdated(
     newest: impl FnOnce() -> Option<Certificate>,
 ) -> bool {
     let retired = || certificate.votes.iter().filter(|vote| !vote.has_current_key(federation));
-    let Some(newest) = (retired().count() > 1).then(newest).flatten() else { return false };
+    let Some(newest) = rests_on_retired_keys(federation, certificate).then(newest).flatten() else {
+        return false;
+    };
     let was_retired = |vote: &&RelaySigned<Incarnations>| {
         newest.votes.iter().filter(|later| later.statement[vote.relay.index()].key > vote.key).count() > 1
     };

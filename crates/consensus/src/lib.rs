@@ -15,7 +15,9 @@ mod verifier;
 
 pub use acceptor::{Acceptor, Rejection};
 pub use assent::Assents;
-pub use certificate::{Tally, is_backdated, is_certified, is_fork, is_valid_certificate};
+pub use certificate::{
+    Tally, is_backdated, is_certified, is_fork, is_valid_certificate, rests_on_retired_keys,
+};
 pub use offers::Offers;
 pub use phase1::{
     is_free_choice, is_genuine_vote, is_justified, is_signed_prepare, is_signed_proposal, is_unvouched,

@@ -130,7 +130,10 @@ impl Ledger {
     }
 }
 
+/// Another node's life stays, since it is the only sign that this node may have votes.
 fn supersedes(newer: &Announcement, older: &Announcement) -> bool {
     let (new, old) = (&newer.statement, &older.statement);
-    newer.relay == older.relay && new.incarnation >= old.incarnation && new.shards.covers(&old.shards)
+    (newer.relay, new.incarnation.node) == (older.relay, old.incarnation.node)
+        && new.incarnation >= old.incarnation
+        && new.shards.covers(&old.shards)
 }

@@ -17,7 +17,8 @@ use crate::{Home, files};
 /// A node that starts or leaves hears from this many, since one of them may have been away too.
 const SIBLINGS_AT_FIRST: usize = 3;
 
-/// Copies merge in any order, since the later ruling on a user wins. An unblocked user stays, to outrank old copies.
+/// Copies merge in any order, since the later ruling on a user wins. An unblocked user stays, to outrank old copies,
+/// until its room is needed.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocklist {
     users: BTreeMap<UserId, Ruling>,
@@ -37,11 +38,12 @@ impl Blocklist {
     pub fn rule(&mut self, user: UserId, is_blocked: bool, unix_ms: u64) -> anyhow::Result<()> {
         let (earlier, most) = (self.users.get(&user), Blocklist::MOST_USERS);
         anyhow::ensure!(
-            earlier.is_some() || self.users.len() < most,
+            earlier.is_some() || self.users.values().filter(|ruling| ruling.is_blocked).count() < most,
             "a relay's blocklist holds at most {most} users"
         );
         let unix_ms = earlier.map_or(unix_ms, |earlier| unix_ms.max(earlier.unix_ms.saturating_add(1)));
         self.users.insert(user, Ruling { unix_ms, is_blocked });
+        self.make_room();
         Ok(())
     }
 
@@ -49,6 +51,15 @@ impl Blocklist {
         for (user, theirs) in &other.users {
             self.users.entry(*user).and_modify(|ours| *ours = *theirs.max(ours)).or_insert(*theirs);
         }
+        self.make_room();
+    }
+
+    /// Forgets those that were unblocked longest ago.
+    fn make_room(&mut self) {
+        let unblocked = self.users.iter().filter(|(_, ruling)| !ruling.is_blocked);
+        let by_age = BTreeSet::from_iter(unblocked.map(|(user, ruling)| (*ruling, *user)));
+        let excess = self.users.len().saturating_sub(Blocklist::MOST_USERS);
+        by_age.into_iter().take(excess).for_each(|(_, user)| _ = self.users.remove(&user));
     }
 
     pub fn blocked(&self) -> BTreeSet<UserId> {
@@ -152,6 +163,24 @@ impl Keeper {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unblocked_user_makes_room_in_a_full_list() {
+        let user = |number: usize| UserId(Hash::of("user", &number).0);
+        let blocked = Ruling { unix_ms: 1, is_blocked: true };
+        let mut list =
+            Blocklist { users: (1..=Blocklist::MOST_USERS).map(|number| (user(number), blocked)).collect() };
+        assert!(list.rule(user(0), true, 2).is_err());
+        list.rule(user(1), false, 3).unwrap();
+        let mut siblings = list.clone();
+        list.rule(user(0), true, 4).unwrap();
+        siblings.merge(&list);
+        assert!(
+            siblings == list
+                && list.users.len() == Blocklist::MOST_USERS
+                && list.blocked().contains(&user(0))
+        );
+    }
 
     #[test]
     fn the_later_ruling_wins_in_any_order_and_with_a_clock_that_went_back() {

@@ -25,6 +25,7 @@ use tessellate_wire::{Federation, Hash, NodeId, PublicKey, decode, encode};
 
 use crate::{Home, NodeFile, files};
 
+const PROOF_PREFIX: &str = "tessellate-";
 /// Outside the ranges that the core uses.
 const RUN_KEY: &[u8] = b"\xffrun";
 /// Followed by a run's id: the disk's counter when that run had ended.
@@ -67,7 +68,9 @@ pub fn open_store(
     on_sync: impl Fn(Result<Ticket, Failure>) + Send + Sync + 'static,
 ) -> anyhow::Result<(DiskStore, Boot)> {
     let federation = &home.charter.federation;
-    let proof_file = open_proof(&proof_path(&home.config, federation, home.id))
+    let owner = (federation.operator(home.id.relay).keys[0], home.id.number);
+    let node = Hash::of("tessellate prover", &(federation.founding_hash(), home.id));
+    let proof_file = open_proof(&proof_path(&home.config, federation, home.id), node)
         .inspect_err(|error| tracing::warn!("every start will need three peers' help: {error:#}"))
         .ok();
     let (marker, id) = (home.dir.join(files::FIRST_BOOT), u64::from_le_bytes(files::random()));
@@ -75,13 +78,15 @@ pub fn open_store(
     let is_first_boot = marker.exists() && home.info.as_ref().is_some_and(|info| info.gained_at == 0);
     let (proof, has_failed) =
         proof_file.as_ref().map_or((None, false), |file| (read_proof(file), has_failure_mark(file)));
+    let data = home.dir.join(&home.config.disk.data);
+    let markers = [marker, home.dir.join(files::VOUCH_UNUSED), data.join(files::VOUCHED)];
     let prover = Arc::new(Mutex::new(Prover {
+        node,
         run: id,
         file: proof_file,
-        first_boot: Some(marker),
+        markers: markers.into_iter().filter(|marker| marker.exists()).collect(),
         has_failed: false,
     }));
-    let data = home.dir.join(&home.config.disk.data);
     let options = Options {
         distrusts_page_cache: has_failed || proof.is_none(),
         cache_bytes: home.config.disk.cache_mib.saturating_mul(1 << 20),
@@ -106,7 +111,6 @@ pub fn open_store(
     let Opened { mut store, counter, .. } =
         opened.with_context(|| format!("cannot open {}", data.display()))?;
 
-    let owner = (federation.operator(home.id.relay).keys[0], home.id.number);
     let last_run = store.get(RUN_KEY).map(|row| decode_first::<Run>(&row).map(|(run, _)| run)).transpose()?;
     ensure!(
         last_run.as_ref().is_none_or(|run| run.owner == owner),
@@ -149,7 +153,7 @@ fn list_run(
 /// Named after the node and not its folder, so that a copy of the folder meets the same proof.
 pub fn proof_path(config: &NodeFile, federation: &Federation, id: NodeId) -> PathBuf {
     let node = (federation.operator(id.relay).keys[0], id.number, config.listen.trunks);
-    config.disk.memory.join(format!("tessellate-{:.24}", Hash::of("tessellate proof", &node).to_string()))
+    config.disk.memory.join(format!("{PROOF_PREFIX}{:.24}", Hash::of("tessellate proof", &node).to_string()))
 }
 
 fn decide(evidence: &Evidence<'_>) -> (Boot, &'static str) {
@@ -167,7 +171,7 @@ fn decide(evidence: &Evidence<'_>) -> (Boot, &'static str) {
             false => (Boot::Lost, "the store is an old copy"),
         }
     } else if evidence.has_failed {
-        (Boot::Unproven, "the disk has reported an error")
+        (Boot::Unproven, "the disk has reported an error, or the node has run at another address")
     } else if has_last_sync {
         (Boot::Current, "the store has the last sync")
     } else {
@@ -175,24 +179,27 @@ fn decide(evidence: &Evidence<'_>) -> (Boot, &'static str) {
     }
 }
 
-/// Keeps the proof's file: the run, the counter, and a word that is not zero after a failure.
+/// Keeps the proof's file: the run, the counter, a word that is not zero once the proof is void, and whose it is.
 struct Prover {
+    node: Hash,
     run: u64,
     file: Option<File>,
-    first_boot: Option<PathBuf>,
+    /// The files that count for one start only.
+    markers: Vec<PathBuf>,
     has_failed: bool,
 }
 
 const FAILURE_MARK_AT: u64 = 16;
+const PROVER_AT: u64 = 24;
 
 impl Prover {
     fn prove(&mut self, counter: u64) -> Result<(), Failure> {
         if let Some(file) = &self.file {
             let words = [self.run, counter, self.has_failed.into()];
-            file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0)?;
+            file.write_all_at(&[words.map(u64::to_le_bytes).as_flattened(), &self.node.0].concat(), 0)?;
         }
         // The core has not voted yet, so a crash before this point may boot as the first again.
-        let removed = self.first_boot.take().map_or(Ok(()), |marker| files::remove(&marker));
+        let removed = self.markers.drain(..).try_for_each(|marker| files::remove(&marker));
         removed.map_err(|error| Failure::Io(format!("{error:#}")))
     }
 
@@ -209,13 +216,28 @@ impl Prover {
     }
 }
 
-fn open_proof(path: &Path) -> anyhow::Result<File> {
+/// It voids the node's proofs under other addresses, which would pass a copy of the folder from that time as current.
+fn open_proof(path: &Path, prover: Hash) -> anyhow::Result<File> {
     let folder = files::folder_of(path);
     ensure!(is_in_memory(folder).unwrap_or(false), "{} is not memory-backed", folder.display());
+    let entries = std::fs::read_dir(folder)?.flatten();
+    let proofs = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(PROOF_PREFIX));
+    let others = proofs.map(|entry| entry.path()).filter(|other| other != path);
+    for other in others.filter_map(|other| open_own_file(&other, false).ok()) {
+        let mut theirs = Hash([0; 32]);
+        if other.read_exact_at(&mut theirs.0, PROVER_AT).is_ok() && theirs == prover {
+            other.write_all_at(&[1], FAILURE_MARK_AT)?;
+        }
+    }
+    open_own_file(path, true)
+}
+
+fn open_own_file(path: &Path, may_create: bool) -> anyhow::Result<File> {
     // The folder is open to all users, so the file must be ours and no link.
     let no_link = rustix::fs::OFlags::NOFOLLOW.bits() as i32;
     let mut options = OpenOptions::new();
-    let file = options.read(true).write(true).create(true).mode(0o600).custom_flags(no_link).open(path)?;
+    let file =
+        options.read(true).write(true).create(may_create).mode(0o600).custom_flags(no_link).open(path)?;
     ensure!(file.metadata()?.uid() == rustix::process::geteuid().as_raw(), "{} is not ours", path.display());
     Ok(file)
 }

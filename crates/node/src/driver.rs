@@ -238,6 +238,9 @@ impl Driver {
             Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Order(call, order) => self.parts.orders.take(call, order),
+            Arrival::Question(call, text) => {
+                self.parts.orders.answer(call, &text, self.parts.home.charter.federation.generation)
+            }
             Arrival::Charter(charter) => charters.push(charter),
         });
         charters.iter().for_each(|charter| self.learn(now, charter));
@@ -356,7 +359,10 @@ impl Driver {
     }
 
     fn report(&mut self, now: Instant) -> Report {
-        let (home, core) = (&self.parts.home, self.core.status());
+        let (home, mut core) = (&self.parts.home, self.core.status());
+        core.bucket
+            .iter_mut()
+            .for_each(|bucket| bucket.keeps_versions = self.parts.jobs.bucket_keeps_versions());
         let federation = &home.charter.federation;
         Report {
             name: home.name(),

@@ -18,6 +18,8 @@ pub const OPERATOR_KEYS: &str = "operator.keys";
 pub const LEARNED_FEDERATION: &str = "federation.learned.toml";
 /// Beside `node.toml`: the users that the operator has blocked.
 pub const BLOCKLIST: &str = "blocklist.toml";
+/// Beside `node.toml`: the changes of keys that the operator has endorsed.
+pub const ENDORSED: &str = "endorsed.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";

@@ -33,6 +33,10 @@ impl Jobs {
         self.bucket.as_ref().map(|bucket| bucket.settings)
     }
 
+    pub fn bucket_keeps_versions(&self) -> bool {
+        self.bucket.as_ref().is_some_and(BucketJobs::keeps_versions)
+    }
+
     pub fn submit_to_bucket(&self, job: BucketJob) {
         self.bucket.as_ref().expect("the core has been told of a bucket").submit(job)
     }

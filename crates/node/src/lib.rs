@@ -11,6 +11,7 @@ pub mod cluster;
 pub mod config;
 mod devices;
 mod driver;
+mod endorsements;
 pub mod files;
 mod home;
 mod jobs;
@@ -28,6 +29,7 @@ mod watcher;
 
 pub use blocklist::Blocklist;
 pub use config::NodeFile;
+pub use endorsements::Stance;
 pub use home::Home;
 pub use orders::OrderRefused;
 pub use process::{check, run};

@@ -109,6 +109,7 @@ fn describe_node(page: &mut Page, report: &Report) {
 fn describe_bucket(page: &mut Page, bucket: &BucketStatus) {
     let counts = [
         ("bucket_failing", "The last call of some kind has failed.", bucket.is_failing.into()),
+        ("bucket_keeps_versions", "What is erased stays in it.", bucket.keeps_versions.into()),
         ("bucket_missing_objects", "Objects that it lacks or cannot read.", bucket.missing_objects as u64),
         ("bucket_failures_total", "Calls that have failed.", bucket.failures),
         ("bucket_waiting_blobs", "Blobs to be uploaded, repaired or deleted.", bucket.waiting_blobs as u64),

@@ -13,13 +13,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
 use tessellate_relay::Heaviest;
 use tessellate_trust::FederationFile;
+use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, Hash};
+use tessellate_wire::{Charter, Hash, RelayId};
 
 use crate::blocklist::{Blocklist, Keeper};
+use crate::endorsements::{Endorsements, Stance};
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::{CallId, Caller, LONGEST_CALL};
 use crate::{NodeFile, Report, process};
+
+const MAX_QUESTION_BYTES: usize = 256;
 
 /// It travels as JSON, as does its answer, since the two ends may be of different releases. Each is safe to repeat.
 #[derive(Serialize, Deserialize)]
@@ -28,10 +32,19 @@ enum Order {
     Report,
     SendFederation,
     TakeUpFederation(String),
-    Restart { run: u32 },
+    Restart {
+        run: u32,
+    },
     SendHeaviest,
-    SendBlocklist { unless_digest: Hash },
+    SendBlocklist {
+        unless_digest: Hash,
+    },
     MergeBlocklist(Blocklist),
+    NoteEndorsement(Amendment),
+    /// Any relay's operator may ask this.
+    SendStance {
+        keys_hash: Hash,
+    },
 }
 
 impl Caller {
@@ -68,8 +81,25 @@ impl Caller {
         self.give(node, &Order::MergeBlocklist(list.clone()))
     }
 
+    pub fn note_endorsement(&self, node: &NodeInfo, amendment: &Amendment) -> anyhow::Result<()> {
+        self.give(node, &Order::NoteEndorsement(amendment.clone()))
+    }
+
+    pub fn stance(&self, relay: RelayId, node: &NodeInfo, keys_hash: Hash) -> anyhow::Result<Stance> {
+        self.give_at(relay, node, &Order::SendStance { keys_hash })
+    }
+
     fn give<T: DeserializeOwned>(&self, node: &NodeInfo, order: &Order) -> anyhow::Result<T> {
-        let answer = self.call(node, serde_json::to_vec(order)?.into())?;
+        self.give_at(self.signer.relay, node, order)
+    }
+
+    fn give_at<T: DeserializeOwned>(
+        &self,
+        relay: RelayId,
+        node: &NodeInfo,
+        order: &Order,
+    ) -> anyhow::Result<T> {
+        let answer = self.call(relay, node, serde_json::to_vec(order)?.into())?;
         Ok(serde_json::from_slice::<Result<T, String>>(&answer)?.map_err(OrderRefused)?)
     }
 }
@@ -84,15 +114,22 @@ pub struct Orders {
     config: PathBuf,
     mailbox: Mailbox,
     blocklist: Arc<Keeper>,
+    endorsements: Endorsements,
     wants_restart: AtomicBool,
 }
 
 impl Orders {
-    pub fn new(config: &Path, mailbox: Mailbox, blocklist: Arc<Keeper>) -> Arc<Orders> {
+    pub fn new(
+        config: &Path,
+        mailbox: Mailbox,
+        blocklist: Arc<Keeper>,
+        endorsements: Endorsements,
+    ) -> Arc<Orders> {
         Arc::new(Orders {
             config: config.to_owned(),
             mailbox,
             blocklist,
+            endorsements,
             wants_restart: AtomicBool::new(false),
         })
     }
@@ -100,14 +137,32 @@ impl Orders {
     /// An order may wait for the disk, so it gets a thread. Its answer comes through the mailbox.
     pub fn take(self: &Arc<Self>, call: CallId, order: Bytes) {
         let orders = self.clone();
-        let answer = move || {
-            let outcome = orders.carry_out(&order).map_err(|error| format!("{error:#}"));
-            let answer = serde_json::to_vec(&outcome).expect("a value can be written");
-            orders.mailbox.post(Input::Answer(call, answer.into()));
-        };
+        let answer = move || orders.reply(call, orders.carry_out(&order));
         if let Err(error) = std::thread::Builder::new().name("order".into()).spawn(answer) {
             tracing::warn!(%error, "cannot take the operator's order");
         }
+    }
+
+    /// Another relay's operator gets no thread.
+    pub fn answer(&self, call: CallId, question: &[u8], generation: u32) {
+        let question = (question.len() <= MAX_QUESTION_BYTES).then(|| serde_json::from_slice(question));
+        self.reply(
+            call,
+            match question {
+                Some(Ok(Order::SendStance { keys_hash })) => self.stance(keys_hash, generation),
+                _ => Err(anyhow::anyhow!("you may give no order")),
+            },
+        );
+    }
+
+    fn stance(&self, keys_hash: Hash, generation: u32) -> anyhow::Result<Value> {
+        Ok(to_value(Stance { generation, endorsed: self.endorsements.following(keys_hash) })?)
+    }
+
+    fn reply(&self, call: CallId, outcome: anyhow::Result<Value>) {
+        let outcome = outcome.map_err(|error| format!("{error:#}"));
+        let answer = serde_json::to_vec(&outcome).expect("a value can be written");
+        self.mailbox.post(Input::Answer(call, answer.into()));
     }
 
     /// Whether the node has been stopped in order to start again.
@@ -131,6 +186,10 @@ impl Orders {
                 )?);
             }
             Order::MergeBlocklist(list) => self.blocklist.merge(&list)?,
+            Order::NoteEndorsement(amendment) => self.endorsements.note(amendment)?,
+            Order::SendStance { keys_hash } => {
+                return self.stance(keys_hash, self.mailbox.ask(Input::Home)?.charter.federation.generation);
+            }
         }
         Ok(Value::Null)
     }

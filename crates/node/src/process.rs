@@ -20,6 +20,7 @@ use crate::bucket::BucketJobs;
 use crate::config::LogFormat;
 use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
+use crate::endorsements::Endorsements;
 use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::orders::Orders;
@@ -60,7 +61,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         _ = home.store_charter();
     }
     let bucket = BucketJobs::start(&home, &store, &mailbox)?;
-    let vouched = home.take_vouched_shards()?;
+    let vouched = home.vouched_shards()?;
     if !home.is_spare && home.dir.join(files::SPARE).exists() {
         files::remove(&home.dir.join(files::SPARE))?;
     }
@@ -75,7 +76,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), bucket, &mailbox)?;
-    let orders = Orders::new(config, mailbox.clone(), blocklist.clone());
+    let orders = Orders::new(config, mailbox.clone(), blocklist.clone(), Endorsements::load(&home.dir)?);
     blocklist.clone().keep_comparing()?;
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;
@@ -101,8 +102,12 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
 /// Fails if a node would refuse these files. It changes nothing, so the node may be running.
 pub fn check(config: &Path) -> anyhow::Result<()> {
     let home = Home::open(config)?;
+    let data = std::path::absolute(home.dir.join(&home.config.disk.data))?;
+    let nearest = data.ancestors().find(|folder| folder.symlink_metadata().is_ok()).unwrap_or(&data);
+    rustix::fs::access(nearest.join("."), rustix::fs::Access::WRITE_OK)
+        .with_context(|| format!("cannot keep a store in {}", data.display()))?;
     BucketJobs::check(&home)?;
-    Watcher::new(&home).and(Blocklist::load(&home.dir)).map(drop)
+    Watcher::new(&home).and(Blocklist::load(&home.dir)).and(Endorsements::load(&home.dir)).map(drop)
 }
 
 /// A signal that comes after the driver's last turn would otherwise be lost when the node starts over.

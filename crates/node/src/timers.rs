@@ -41,3 +41,5 @@ pub const BUCKET_CALL: Duration = Duration::from_secs(30);
 pub const LONGEST_BUCKET_CALL: Duration = Duration::from_secs(300);
 /// `node --check` gives up on the bucket.
 pub const BUCKET_TRIAL: Duration = Duration::from_secs(15);
+/// A running node finds out again whether its bucket keeps versions.
+pub const BUCKET_TRIAL_EVERY: Duration = Duration::from_secs(300);

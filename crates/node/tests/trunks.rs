@@ -43,7 +43,7 @@ impl Pair {
             };
             end.turn(Duration::from_millis(1), |arrival| match arrival {
                 Arrival::Frame(from, lane, frame) => note(from, lane, frame),
-                Arrival::Stopped(_) | Arrival::Order(..) => {}
+                Arrival::Stopped(_) | Arrival::Order(..) | Arrival::Question(..) => {}
                 Arrival::Charter(charter) => self.charters.push(*charter),
             });
         }

@@ -93,6 +93,8 @@ impl Status {
 pub struct BucketStatus {
     /// The last call of some kind has failed.
     pub is_failing: bool,
+    /// What is erased stays in it. The driver finds that out.
+    pub keeps_versions: bool,
     /// It has yet to be compared with the disk since the node's last start, repair or gain.
     pub is_unchecked: bool,
     /// Absent, damaged or unreadable, and not yet written again.

@@ -92,6 +92,11 @@ impl Group {
         self.client.shared.act(|state| Ok(state.device.boards(self.id)))
     }
 
+    #[doc(hidden)]
+    pub fn holds_titles(&self) -> Result<bool> {
+        self.client.shared.act(|state| Ok(state.device.holds_titles(self.id)))
+    }
+
     /// Does [`Group::sync`], and gives the list once it has every board that was saved before this call.
     pub async fn sync_boards(&self) -> Result<Vec<BoardInfo>> {
         self.start_sync()?;

@@ -218,15 +218,6 @@ fn a_handshake_takes_a_later_key_only_of_that_seat_and_only_if_it_is_endorsed() 
     assert!(!is_accepted(10, &amended(&other_seat, 0, 10, &[(1, 1), (2, 2), (4, 4)])), "one key is retired");
 }
 
-/// Seat 0 endorses both proposals, and each of the others endorses one. The guarantees say why this cannot hold.
-#[test]
-#[should_panic(expected = "both amendments pass")]
-fn one_lying_operator_cannot_fork_the_keys() {
-    let [first, second] = [(10, 1, 2), (20, 3, 4)]
-        .map(|(new, a, b)| amended(&founding(), 0, new, &[(0, 0), (a, a as u8), (b, b as u8)]));
-    assert!(founding().merge(&first).is_err() || founding().merge(&second).is_err(), "both amendments pass");
-}
-
 #[test]
 fn the_two_sides_of_a_fork_refuse_each_others_keys() {
     for other_seat in [0, 4] {

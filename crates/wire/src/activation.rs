@@ -35,6 +35,12 @@ impl EndorsedActivation {
 }
 
 impl Charter {
+    /// Whether these have been on since the federation was assembled, so that no release without them has run in it.
+    pub fn began_with(&self, features: Features) -> bool {
+        let later = self.activations.iter().map(|endorsed| endorsed.activation.features);
+        later.fold(self.federation.features, Features::without).contains(features)
+    }
+
     /// The activation may be from any generation so far.
     pub fn activate(&mut self, endorsed: &EndorsedActivation) -> Result<(), CharterError> {
         let Activation { follows, features } = endorsed.activation;

@@ -294,6 +294,12 @@ impl Federation {
         }
     }
 
+    /// Names the federation through all its generations.
+    pub fn founding_hash(&self) -> Hash {
+        let keys = self.relays.each_ref().map(|operator| operator.keys[0]);
+        Hash::of("tessellate founding keys", &(self.admission_key, keys))
+    }
+
     /// Names the federation and its generation. Maps play no part in it.
     pub fn keys_hash(&self) -> Hash {
         let keys = self.relays.each_ref().map(|operator| &operator.keys);

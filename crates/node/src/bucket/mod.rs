@@ -5,6 +5,8 @@ mod folder;
 pub mod settings;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -14,10 +16,10 @@ use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use tessellate_relay::{BucketJob, BucketSettings, objects};
 use tessellate_storage::{Bucket, BucketError, Listed, Store};
-use tessellate_wire::Hash;
+use tessellate_wire::{Charter, Features, Hash, RelayId};
 use tokio::runtime::{Builder, Runtime};
 
 use self::credentials::CredentialsFile;
@@ -25,7 +27,7 @@ use self::folder::Folder;
 use self::settings::{Blobs, Location};
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
-use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS, BUCKET_TRIAL, LONGEST_BUCKET_CALL};
+use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS, BUCKET_TRIAL, BUCKET_TRIAL_EVERY, LONGEST_BUCKET_CALL};
 use crate::{Home, Report, files};
 
 /// The core tries again by itself. These only spare it a passing fault, such as a connection that had been closed.
@@ -37,6 +39,7 @@ const KEEPS_VERSIONS: &str =
 pub struct BucketJobs {
     pub settings: BucketSettings,
     bucket: Arc<ObjectStorage>,
+    keeps_versions: Arc<AtomicBool>,
     /// `None` only while this is dropped.
     runtime: Option<Runtime>,
     mailbox: Mailbox,
@@ -58,16 +61,20 @@ impl BucketJobs {
             anyhow::ensure!(!objects::are_any(store), NEEDS_BUCKET);
             return Ok(None);
         };
-        let bucket = ObjectStorage::open(blobs, home)?;
+        let (bucket, keeps_versions) = (Arc::new(ObjectStorage::open(blobs, home)?), Arc::default());
         let runtime = Builder::new_multi_thread()
             .worker_threads(home.config.tuning.worker_threads())
             .thread_name("bucket")
             .on_thread_start(yield_to_live_work)
             .enable_all()
             .build()?;
+        if bucket.folder.is_none() {
+            runtime.spawn(bucket.clone().watch_versioning(BUCKET_TRIAL_EVERY, Arc::clone(&keeps_versions)));
+        }
         Ok(Some(BucketJobs {
             settings: settings_of(blobs),
-            bucket: Arc::new(bucket),
+            bucket,
+            keeps_versions,
             runtime: Some(runtime),
             mailbox: mailbox.clone(),
         }))
@@ -83,12 +90,17 @@ impl BucketJobs {
             return tried
                 .context("it does not answer")
                 .flatten()
+                .and_then(|keeps_versions| (!keeps_versions).then_some(()).context(KEEPS_VERSIONS))
                 .with_context(|| format!("cannot use {}", blobs.url));
         }
         let running = Report::fetch(home.config.listen.admin).ok().filter(|report| report.id == home.id);
         let bucket = running.and_then(|report| report.core.bucket);
         anyhow::ensure!(!bucket.is_some_and(|bucket| bucket.has_objects), NEEDS_BUCKET);
         Ok(())
+    }
+
+    pub fn keeps_versions(&self) -> bool {
+        self.keeps_versions.load(Ordering::Relaxed)
     }
 
     pub fn submit(&self, job: BucketJob) {
@@ -110,9 +122,7 @@ impl Drop for BucketJobs {
 
 impl ObjectStorage {
     fn open(blobs: &Blobs, home: &Home) -> anyhow::Result<ObjectStorage> {
-        // Relays that are given one URL must not delete each other's objects.
-        let seat = Hash::of("tessellate seat", &home.charter.federation.operator(home.id.relay).keys[0]);
-        let seat = &format!("{:.16}", seat.to_string());
+        let seat = &folder_of_seat(&home.charter, home.id.relay);
         Ok(match blobs.location().map_err(anyhow::Error::msg)? {
             Location::Folder(folder) => {
                 let prefix = Path::from_absolute_path(folder.join(seat))?;
@@ -158,8 +168,8 @@ impl ObjectStorage {
         })
     }
 
-    /// Writes, lists, reads and erases an object that is in no shard's folder.
-    async fn try_out(&self) -> anyhow::Result<()> {
+    /// Writes, lists, reads and erases an object that is in no shard's folder. Returns whether a version of it stays.
+    async fn try_out(&self) -> anyhow::Result<bool> {
         let folder = format!("check-{}", u64::from_le_bytes(files::random()));
         let (name, content) = (format!("{folder}/object"), Bytes::from_static(b"node --check"));
         let version = self.put_version(&name, content.clone()).await.context("writing fails")?;
@@ -167,8 +177,24 @@ impl ObjectStorage {
         self.delete(vec![name.clone()]).await.context("deleting fails")?;
         ensure!(listed.context("listing fails")?.iter().any(|it| it.name == name), "it lists no new object");
         ensure!(read.context("reading fails")? == Some(content), "it does not return what was written");
-        ensure!(version.is_none_or(|version| version == "null"), KEEPS_VERSIONS);
-        Ok(())
+        let Some(version) = version.filter(|version| version != "null") else { return Ok(false) };
+        // Some services name a version and keep none. Reading one takes a right that the key need not have.
+        let old = self
+            .store
+            .get_opts(&name.into(), GetOptions { version: Some(version), ..Default::default() })
+            .await;
+        Ok(matches!(old, Ok(_) | Err(Error::PermissionDenied { .. })))
+    }
+
+    /// Versioning can be turned on at any time.
+    async fn watch_versioning(self: Arc<Self>, every: Duration, keeps_versions: Arc<AtomicBool>) {
+        loop {
+            tokio::time::sleep(every).await;
+            let Ok(keeps) = self.try_out().await else { continue };
+            if !keeps_versions.swap(keeps, Ordering::Relaxed) && keeps {
+                tracing::error!("{KEEPS_VERSIONS}");
+            }
+        }
     }
 
     async fn put_version(&self, name: &str, content: Bytes) -> Result<Option<String>, BucketError> {
@@ -192,7 +218,7 @@ impl Bucket for ObjectStorage {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, BucketError> {
         self.call(async {
             match self.store.get(&name.into()).await {
-                Err(Error::NotFound { .. }) => Ok(None),
+                Err(error) if is_absent(&error) => Ok(None),
                 found => found.map_err(failure)?.bytes().await.map(Some).map_err(failure),
             }
         })
@@ -207,8 +233,8 @@ impl Bucket for ObjectStorage {
         let mut deleted = self.store.delete_stream(stream::iter(paths).boxed());
         while let Some(outcome) = deleted.next().await {
             match outcome {
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(failure(error)),
+                Err(error) if !is_absent(&error) => return Err(failure(error)),
+                _ => {}
             }
         }
         Ok(())
@@ -238,6 +264,21 @@ impl HttpConnector for DirectConnector {
     }
 }
 
+/// Relays that are given one URL must not delete each other's objects. Older federations keep the names that they have.
+fn folder_of_seat(charter: &Charter, relay: RelayId) -> String {
+    let first_key = charter.federation.operator(relay).keys[0];
+    let seat = match charter.began_with(Features::SAFEGUARDS) {
+        true => Hash::of("tessellate seat", &(first_key, charter.federation.founding_hash())),
+        false => Hash::of("tessellate seat", &first_key),
+    };
+    format!("{:.16}", seat.to_string())
+}
+
+/// A missing bucket has the same status as a missing object, and says nothing of what it held.
+fn is_absent(error: &Error) -> bool {
+    matches!(error, Error::NotFound { .. }) && !error.to_string().contains("NoSuchBucket")
+}
+
 fn failure(error: Error) -> BucketError {
     BucketError(error.to_string())
 }
@@ -253,7 +294,7 @@ fn settings_of(blobs: &Blobs) -> BucketSettings {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use tessellate_wire::activation::{Activation, EndorsedActivation};
 
     use super::*;
 
@@ -265,6 +306,33 @@ mod tests {
         });
         assert_eq!(one.id, Hash::of("tessellate bucket", &"s3://boards"));
         assert_ne!(one.endpoint, other.endpoint);
+    }
+
+    #[test]
+    fn only_a_new_federation_names_its_folders_after_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let charter =
+            crate::cluster::Layout::local(1).unwrap().create(folder.path()).unwrap().federation.charter;
+        let mut charters = [charter.clone(), charter];
+        charters[1].federation.relays.swap(1, 2);
+        let names =
+            |charters: &[Charter; 2]| charters.each_ref().map(|it| folder_of_seat(it, RelayId::ALL[0]));
+        assert_ne!(names(&charters)[0], names(&charters)[1]);
+
+        let activation = Activation { follows: Hash([0; 32]), features: Features::SAFEGUARDS };
+        charters[0].activations.push(EndorsedActivation { activation, endorsements: Vec::new() });
+        charters[1].federation.features = Features::default();
+        let earlier = Hash::of("tessellate seat", &charters[0].federation.relays[0].keys[0]).to_string();
+        assert_eq!(names(&charters), [&earlier[..16]; 2]);
+    }
+
+    #[test]
+    fn a_missing_bucket_is_no_missing_object() {
+        let not_found = |code: &str| Error::NotFound { path: "0001/a".into(), source: code.into() };
+        assert!(
+            is_absent(&not_found("<Code>NoSuchKey</Code>"))
+                && !is_absent(&not_found("<Code>NoSuchBucket</Code>"))
+        );
     }
 
     #[test]

@@ -69,6 +69,10 @@ async fn read_header(socket: &mut (impl AsyncRead + Unpin)) -> Result<Option<Soc
         header.push(socket.read_u8().await?);
         let rest = u16::from_be_bytes(*header.last_chunk().expect("it has sixteen bytes"));
         socket.take(rest.into()).read_to_end(&mut header).await?;
+        // The specification has a receiver ignore the family of such a header, where the library wants its addresses.
+        if header[v2::PROTOCOL_PREFIX.len()] == v2::Version::Two | v2::Command::Local {
+            header[v2::PROTOCOL_PREFIX.len() + 1] = 0;
+        }
         Ok(match v2::Header::try_from(&header[..])?.addresses {
             v2::Addresses::IPv4(ends) => Some((ends.source_address, ends.source_port).into()),
             v2::Addresses::IPv6(ends) => Some((ends.source_address, ends.source_port).into()),
@@ -115,7 +119,11 @@ mod tests {
     fn a_balancers_header_is_read_to_its_last_byte_and_no_further() {
         assert_eq!(admit(BALANCER, TEXT).unwrap(), "[2001:db8::1]:5 rest");
         assert_eq!(admit(BALANCER, BINARY).unwrap(), "192.0.2.7:5 rest");
-        for health_check in [&b"PROXY UNKNOWN\r\nrest"[..], b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0rest"] {
+        for health_check in [
+            &b"PROXY UNKNOWN\r\nrest"[..],
+            b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0rest",
+            b"\r\n\r\n\0\r\nQUIT\n\x20\x11\0\0rest",
+        ] {
             assert_eq!(admit(BALANCER, health_check).unwrap(), format!("{BALANCER} rest"));
         }
     }

@@ -1,6 +1,6 @@
 //! Calls from an operator to one of its own nodes. Each is a connection to the trunks' port with one order and one answer.
 //!
-//! Both ends prove the relay's current key, so another relay, which may open a trunk, can give no order.
+//! Both ends prove their relay's current key. Another relay's operator can give no order, and may only ask a question.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
@@ -14,12 +14,12 @@ use quinn_proto::{DatagramEvent, Endpoint};
 use tessellate_trust::addresses::in_turn;
 use tessellate_trust::tls::SERVER_NAME;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, NodeId, RelaySigner};
+use tessellate_wire::{Charter, NodeId, RelayId, RelaySigner};
 
 use super::link::{Heard, Link, LinkMessage};
 use super::socket::{Inbox, Socket};
 use super::timers::LONGEST_CALL;
-use super::{TrunkConfig, Trunks, settings};
+use super::{Arrival, TrunkConfig, Trunks, settings};
 use crate::cluster::node_name;
 use crate::config::Tuning;
 
@@ -56,14 +56,26 @@ impl Trunks {
         }
     }
 
-    pub(super) fn accept_call(&mut self, now: Instant, handle: usize) -> Option<CallId> {
-        let own_key = self.config.charter.federation.operator(self.config.id.relay).current_key();
+    pub(super) fn accept_call(
+        &mut self,
+        now: Instant,
+        handle: usize,
+        text: Bytes,
+    ) -> Option<Arrival<'static>> {
+        let charter = self.config.charter.clone();
+        let own_key = charter.federation.operator(self.config.id.relay).current_key();
         let link = self.link(handle);
-        if link.is_over() || link.key() != Some(own_key) || link.call.is_some() {
+        let is_operator = link.key().is_some_and(|key| charter.federation.is_relay_key(key));
+        if link.is_over() || !is_operator || link.call.is_some() {
             link.close(now, "you may give no order");
             return None;
         }
-        Some(*link.call.insert(CallId(crate::files::random())))
+        let call = *link.call.insert(CallId(crate::files::random()));
+        Some(if link.key() == Some(own_key) {
+            Arrival::Order(call, text)
+        } else {
+            Arrival::Question(call, text)
+        })
     }
 }
 
@@ -81,17 +93,18 @@ impl Caller {
         &self.charter.federation.operator(self.signer.relay).nodes
     }
 
-    pub(crate) fn call(&self, node: &NodeInfo, order: Bytes) -> anyhow::Result<Bytes> {
-        let addresses = match self.routes.get(&self.name(node)) {
+    pub(crate) fn call(&self, relay: RelayId, node: &NodeInfo, order: Bytes) -> anyhow::Result<Bytes> {
+        let (id, federation) = (NodeId { relay, number: node.number }, &self.charter.federation);
+        let addresses = match self.routes.get(&node_name(federation, id)) {
             Some(route) => vec![*route],
             None => in_turn(node.trunk_address.to_socket_addrs().context(node.trunk_address.clone())?),
         };
         for address in addresses {
-            let Ok(mut call) = self.dial(node, address) else { continue };
+            let Ok(mut call) = self.dial(id, address) else { continue };
             let Some(LinkMessage::Hello { from, .. }) = call.hear() else { continue };
-            let other = node_name(&self.charter.federation, from);
-            ensure!(from == self.id(node), "{other} answers at {address} instead");
-            ensure!(call.link.identify(from, self.signer.secret.public()), NewerKey);
+            let other = node_name(federation, from);
+            ensure!(from == id, "{other} answers at {address} instead");
+            ensure!(call.link.identify(from, federation.operator(relay).current_key()), NewerKey);
             call.link.say(&LinkMessage::Order(order));
             let Some(LinkMessage::Answer(answer)) = call.hear() else { bail!("it did not finish the call") };
             return Ok(answer);
@@ -99,14 +112,14 @@ impl Caller {
         bail!("no node with your key answers at {}", node.trunk_address)
     }
 
-    fn dial(&self, node: &NodeInfo, address: SocketAddr) -> anyhow::Result<Call> {
+    fn dial(&self, id: NodeId, address: SocketAddr) -> anyhow::Result<Call> {
         let own_ip: IpAddr = match address.ip() {
             ip if ip.is_loopback() => ip,
             IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let config = TrunkConfig {
-            id: self.id(node),
+            id,
             secret: self.signer.secret.clone(),
             charter: self.charter.clone(),
             listen: (own_ip, 0).into(),
@@ -173,7 +186,6 @@ mod tests {
     use super::*;
     use crate::Home;
     use crate::cluster::Layout;
-    use crate::trunk::Arrival;
 
     #[test]
     fn only_the_relays_own_key_can_give_an_order() {
@@ -190,22 +202,23 @@ mod tests {
                 let mut call = Call::dial(&config, address).unwrap();
                 assert!(matches!(call.hear(), Some(LinkMessage::Hello { .. })));
                 call.link.say(&LinkMessage::Order("restart".into()));
-                usize::from(call.hear().is_some())
+                assert!(call.hear().is_some());
             });
             let mut calls = Vec::new();
             while !caller.is_finished() {
                 let answered = calls.len();
                 trunks.set_readable();
-                trunks.receive(Instant::now(), |arrival| {
-                    if let Arrival::Order(call, _) = arrival {
-                        calls.push(call);
-                    }
+                trunks.receive(Instant::now(), |arrival| match arrival {
+                    Arrival::Order(call, _) => calls.push((call, true)),
+                    Arrival::Question(call, _) => calls.push((call, false)),
+                    _ => {}
                 });
-                calls[answered..].iter().for_each(|call| trunks.answer_call(*call, "done".into()));
+                calls[answered..].iter().for_each(|(call, _)| trunks.answer_call(*call, "done".into()));
                 trunks.flush(Instant::now());
                 std::thread::sleep(Duration::from_millis(1));
             }
-            assert_eq!((calls.len(), caller.join().unwrap()), (expected, expected));
+            caller.join().unwrap();
+            assert_eq!(calls.iter().filter(|(_, is_order)| *is_order).count(), expected);
         }
     }
 }

@@ -66,6 +66,8 @@ pub enum Arrival<'a> {
     Stopped(NodeId),
     /// From a holder of this relay's key. Reply with [`Trunks::answer_call`].
     Order(CallId, Bytes),
+    /// The same from another relay's operator.
+    Question(CallId, Bytes),
 }
 
 pub struct Trunks {
@@ -133,9 +135,7 @@ impl Trunks {
         for (handle, message) in messages {
             match message {
                 Some(LinkMessage::Order(order)) => {
-                    if let Some(call) = self.accept_call(now, handle) {
-                        deliver(Arrival::Order(call, order));
-                    }
+                    self.accept_call(now, handle, order).into_iter().for_each(&mut *deliver)
                 }
                 Some(message) => self.handle_message(now, handle, message),
                 None => self.greet(handle),

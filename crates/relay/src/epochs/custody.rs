@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::epoch::{Announced, Incarnation};
+use tessellate_wire::epoch::{Announced, Incarnation, OnceWhole};
 use tessellate_wire::peer::Bequest;
 use tessellate_wire::{Federation, NodeId, RelayId, Shards};
 
@@ -23,7 +23,10 @@ pub struct Custody {
     /// What this disk has announced since it was last whole.
     attempts: Vec<Announced>,
     /// The latest of this node's lives whose votes the disk may lack. A keeper's votes from before it are out of date.
-    forgotten: Incarnation,
+    pub forgotten: Incarnation,
+    /// Unlike the rest, it outlasts any moves, and serves only for [gathering](super::gathering). It has a row of its own.
+    #[serde(skip)]
+    pub once_whole: Vec<OnceWhole>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -63,10 +66,10 @@ impl Custody {
         self.kept.iter().any(|kept| kept.shards.contains(&shard))
     }
 
-    /// Where the kept votes that include this shard's end.
-    pub fn kept_votes_end(&self, shard: u16) -> Option<u16> {
+    /// Where the kept range that includes this shard ends.
+    pub fn kept_end(&self, shard: u16) -> Option<u16> {
         let kept = self.kept.iter().find(|kept| kept.shards.contains(&shard))?;
-        kept.votes.and(kept.shards.range_from(shard)).map(|range| range.end)
+        kept.shards.range_from(shard).map(|range| range.end)
     }
 
     /// What each heir is offered. It gets all at once, since it may need every part before it can release one.
@@ -120,6 +123,17 @@ impl Custody {
         self.forgotten = self.forgotten.max(life);
         self.inherited = Shards::default();
         self.contested.clear();
+        self.once_whole.clear();
+    }
+
+    pub fn note_once_whole(&mut self, whole: OnceWhole) {
+        self.forget_once_whole(&whole.shards);
+        self.once_whole.extend(Some(whole).filter(|whole| !whole.shards.is_empty()));
+    }
+
+    pub fn forget_once_whole(&mut self, shards: &Shards) {
+        self.once_whole.iter_mut().for_each(|whole| whole.shards = &whole.shards - shards);
+        self.once_whole.retain(|whole| !whole.shards.is_empty());
     }
 
     pub fn disown_kept_votes(&mut self) {

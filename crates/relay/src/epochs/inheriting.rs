@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use tessellate_wire::epoch::{EpochPeerMessage, Findings, Incarnation, Subject};
+use tessellate_wire::epoch::{EpochPeerMessage, Findings, Footing, Incarnation, Subject};
 use tessellate_wire::peer::Bequest;
 use tessellate_wire::{Federation, GroupId, NodeId, Shards, Time};
 
@@ -19,7 +19,8 @@ const WINDOW_GROUPS: usize = 256;
 /// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
 pub struct Inheriting {
     pub shards: Shards,
-    votes: Incarnation,
+    /// `None` if they are only being [gathered](super::gathering).
+    votes: Option<Incarnation>,
     keeper: NodeId,
     /// `None` once every page has been copied.
     from: Option<GroupId>,
@@ -50,18 +51,33 @@ impl Epochs {
     pub fn handle_bequest(&mut self, host: &mut impl Host, keeper: NodeId, bequest: &Bequest) {
         let earlier = self.inheriting.remove(&keeper);
         let mut offered = bequest.votes.iter();
-        let Some(&(ref shards, votes)) =
-            offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes))
-        else {
-            return;
+        let whole = offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes));
+        let is_gathering = self.memory.gathering.as_mut().is_some_and(|it| it.lacks(keeper, &bequest.shards));
+        let (shards, votes) = match whole {
+            Some((shards, votes)) => (shards, Some(*votes)),
+            None if is_gathering => (&bequest.shards, None),
+            None => return,
         };
         let earlier = earlier.filter(|earlier| earlier.shards == *shards && earlier.votes == votes);
         let mut inheriting = earlier.unwrap_or_else(|| Inheriting::new(keeper, shards.clone(), votes));
         if inheriting.from.is_none() {
-            return self.memory.note_inherited(host, inheriting.shards);
+            return match (votes, &mut self.memory.gathering) {
+                (Some(_), _) => self.memory.note_inherited(host, inheriting.shards),
+                (None, gathering) => {
+                    gathering.iter_mut().for_each(|it| it.note_copied(keeper, shards.clone()))
+                }
+            };
         }
         inheriting.prompt(host);
         self.inheriting.insert(keeper, inheriting);
+    }
+
+    /// Once a recovery has stalled, see [`Memory::gather`].
+    pub fn gather(&mut self, host: &mut impl Host, has_records_of: impl Fn(NodeId) -> bool) -> Shards {
+        if self.memory.gathering.is_none() && !self.sweep.is_stalled(host.clock().now) {
+            return Shards::default();
+        }
+        self.memory.gather(host, has_records_of)
     }
 
     /// Whether this disk answers for the group, as its owner or its keeper.
@@ -93,7 +109,7 @@ impl Epochs {
             (Findings::Group { group, state, values }, Some(inheriting))
                 if inheriting.asked.contains(&group) =>
             {
-                self.visit(host, group, |group| group.handle_report(keeper, state, values))
+                self.visit(host, group, |group| group.handle_report(keeper, Footing::Intact, state, values))
             }
             _ => {}
         }
@@ -101,7 +117,7 @@ impl Epochs {
 }
 
 impl Inheriting {
-    fn new(keeper: NodeId, shards: Shards, votes: Incarnation) -> Inheriting {
+    fn new(keeper: NodeId, shards: Shards, votes: Option<Incarnation>) -> Inheriting {
         let (from, differing, asked) = (shards.first().map(first_id), BTreeSet::new(), BTreeSet::new());
         Inheriting { shards, votes, keeper, from, through: None, differing, asked, active_at: None }
     }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessellate_consensus::{Acceptor, Offers, Tally, is_backdated, is_certified, is_fork};
+use tessellate_consensus::{
+    Acceptor, Offers, Tally, is_backdated, is_certified, is_fork, rests_on_retired_keys,
+};
 use tessellate_group::{Access, Assumption, Chapters, Error, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
@@ -92,6 +94,19 @@ impl<H: Host> Group<'_, H> {
         self.expect(from, epoch.saturating_add(1));
         if self.certificate(epoch).is_some_and(|own| own.choice.value != value) {
             self.host.send(from, EpochPeerMessage::Fetch { group: self.id, from: epoch });
+        }
+    }
+
+    /// Those under retired keys have to come from a peer, unless all relays may have lost them.
+    pub fn handle_carried(&mut self, mut epochs: Vec<Epoch>, first: u64) {
+        let count = epochs.len();
+        if !self.memory.doubts.may_be_restored(self.host.clock().unix_s) {
+            epochs.retain(|epoch| !rests_on_retired_keys(self.host.federation(), &epoch.certificate));
+        }
+        let is_short = epochs.len() < count;
+        self.handle_epochs(self.host.id(), epochs, first);
+        if first > self.slot() || is_short {
+            self.probe();
         }
     }
 

@@ -2,17 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::{
-    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
+    Announced, Announcement, EpochPeerMessage, Findings, Footing, Incarnation, Incarnations, OnceWhole, Past,
+    Report, Subject,
 };
-use tessellate_wire::ids::{MAJORITY, SHARDS};
-use tessellate_wire::{Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode};
+use tessellate_wire::ids::{MAJORITY, RELAYS, SHARDS};
+use tessellate_wire::{
+    Features, Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode,
+};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept};
+use super::doubts::Doubts;
+use super::gathering::{self, Gathering};
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -23,7 +29,9 @@ const PAGE_GROUPS: usize = 2048;
 /// Read at once. Few, since those past the end of a range are read for nothing.
 const SCAN_GROUPS: usize = 128;
 const CUSTODY_ROW: &[u8] = b"custody";
+const DOUBTS_ROW: &[u8] = b"doubts";
 const EMPTIED_ROW: &[u8] = b"emptied";
+const ONCE_WHOLE_ROW: &[u8] = b"once whole";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Memory {
@@ -57,6 +65,11 @@ pub struct Memory {
     /// It has a row of its own.
     #[serde(skip)]
     pub custody: Custody,
+    #[serde(skip)]
+    pub gathering: Option<Gathering>,
+    /// It has a row of its own.
+    #[serde(skip)]
+    pub doubts: Doubts,
 }
 
 /// Whether a node on this disk owned shards when it last ran, or kept some for their new owners.
@@ -68,6 +81,8 @@ pub fn holds_shards(store: &dyn Store) -> bool {
 impl Memory {
     pub fn open(host: &mut impl Host, boot: Boot) -> Memory {
         let stored = Memory::load(host.store());
+        let is_founding =
+            boot == Boot::Founding && stored.is_none() && !host.federation().shards_of(host.id()).is_empty();
         // A disk that has been used has no first boot, and one without this row has no past.
         let boot = match (boot, &stored) {
             (Boot::First, Some(_)) | (Boot::Founding, _) => Boot::Unproven,
@@ -91,12 +106,15 @@ impl Memory {
             is_new: true,
             emptied: Shards::default(),
             custody: Custody::default(),
+            gathering: None,
+            doubts: Doubts::default(),
         });
-        // Release 0.6 leaves the row as it is, so it counts only beside the memory that it was saved with.
-        if let Some((saved_with, emptied)) = Table::Memory.get::<(Hash, Shards)>(host.store(), EMPTIED_ROW)
-            && saved_with == memory.digest()
-        {
-            memory.emptied = emptied;
+        memory.emptied = memory.side_row(host.store(), EMPTIED_ROW);
+        memory.custody.once_whole = memory.side_row(host.store(), ONCE_WHOLE_ROW);
+        memory.doubts = memory.side_row(host.store(), DOUBTS_ROW);
+        memory.doubts.is_founding |= is_founding;
+        if boot == Boot::Unproven && !memory.doubts.is_founding {
+            memory.doubts.note_unproven(memory.lives());
         }
         if boot == Boot::Lost {
             memory.disown_votes();
@@ -105,6 +123,7 @@ impl Memory {
                 memory.emptied = Shards::all();
             }
         }
+        memory.note_what_is_intact();
         memory.has_gained = memory.take_shard_map(host);
         // A life under the new key is what makes peers' votes void the old key's.
         let has_new_key = memory.life().key < host.signer().key;
@@ -158,6 +177,7 @@ impl Memory {
     pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Shards) {
         tracing::info!(?shards, "the new owner has the records and votes of these shards");
         self.custody.let_go(shards);
+        self.custody.forget_once_whole(shards);
         self.emptied = &self.emptied | shards;
         self.save(host);
     }
@@ -169,15 +189,75 @@ impl Memory {
             tracing::error!(shards = ?emptied, "ignoring the vouch for these, since the disk has none of their votes");
         }
         let vouched = shards - &emptied;
-        if !self.is_whole() {
-            self.custody.inherited = &self.custody.inherited | &(&vouched & &self.owned);
+        let mut kept = Kept { shards: &vouched - &self.owned, owned_in: self.map_version, votes: None };
+        if host.federation().features.contains(Features::SAFEGUARDS) {
+            self.custody.note_once_whole(OnceWhole {
+                shards: vouched.clone(),
+                life: self.life(),
+                is_vouched: true,
+            });
+            kept.shards = &kept.shards - &self.custody.kept_shards();
+        } else {
+            // Nodes of release 0.6 cannot gather, so the word has to count unchecked.
+            kept.votes = Some(self.life());
+            if !self.is_whole() {
+                self.custody.inherited = &self.custody.inherited | &(&vouched & &self.owned);
+            }
         }
-        let shards = &vouched - &self.owned;
-        if !shards.is_empty() {
-            self.custody.keep(Kept { shards, owned_in: self.map_version, votes: Some(self.life()) });
+        if !kept.shards.is_empty() {
+            self.custody.keep(kept);
         }
         self.save(host);
         vouched
+    }
+
+    /// Takes [`gathering`] a step further. Returns the shards of which nothing seems to be missing.
+    pub fn gather(&mut self, host: &mut impl Host, has_records_of: impl Fn(NodeId) -> bool) -> Shards {
+        let wanted = &self.owned - &self.all_intact();
+        if wanted.is_empty() || self.heard.len() < RELAYS - 1 {
+            return Shards::default();
+        }
+        let own = self.past();
+        let lives = Vec::from_iter(self.ledger.all().filter(|life| life.relay == self.relay));
+        let gathering = self.gathering.get_or_insert_default();
+        gathering.ask_siblings(host);
+        gathering.note_past(host.id().number, own);
+        gathering.review(host, &wanted, &lives, has_records_of);
+        let found = gathering.footings.iter().filter(|(_, footing)| *footing != Footing::Lost);
+        found.map(|(shards, _)| shards).collect()
+    }
+
+    pub fn past(&self) -> Past {
+        Past {
+            map_version: self.map_version,
+            life: self.life(),
+            forgotten: self.custody.forgotten,
+            whole: self.custody.once_whole.clone(),
+            kept: self.custody.kept_shards(),
+        }
+    }
+
+    /// Under another map the sibling may still be voting.
+    pub fn handle_past(&mut self, sibling: NodeId, past: Past) {
+        if let Some(gathering) = self.gathering.as_mut().filter(|_| past.map_version == self.map_version) {
+            gathering.note_past(sibling.number, past);
+        }
+    }
+
+    /// If these peers' reports and this relay's own votes end the recovery from `group` on: the last id for which they do.
+    pub fn recovers_through(&self, group: GroupId, peers: &[(NodeId, Footing)]) -> Option<GroupId> {
+        let (own, end_shard) = (peers.len() == RELAYS - 1).then(|| self.footing(group))??;
+        let current = peers.iter().filter(|(peer, _)| !self.ledger.is_replaced(*peer, &group.shard().into()));
+        let footings = Vec::from_iter(current.map(|(_, footing)| *footing).chain([own]));
+        gathering::suffice(&footings).then(|| last_id(end_shard - 1))
+    }
+
+    /// Also returns the shard before which it ends.
+    fn footing(&self, group: GroupId) -> Option<(Footing, u16)> {
+        let (intact, shard) = ((self.all_intact(), Footing::Intact), group.shard().0);
+        let mut footings = [&intact].into_iter().chain(self.gathering.iter().flat_map(|it| &it.footings));
+        let (shards, footing) = footings.find(|(shards, _)| shards.contains(&shard))?;
+        Some((*footing, shards.range_from(shard)?.end))
     }
 
     /// The disk has records of these shards, and nothing is known of its votes for them.
@@ -216,6 +296,8 @@ impl Memory {
         if self.is_whole() {
             self.intact = self.owned.clone();
             self.custody.note_whole();
+            self.doubts.note_recovered(self.lives(), host.clock().unix_s);
+            self.gathering = None;
             tracing::info!("recovered the promises and votes of every group");
         }
         self.save(host);
@@ -233,23 +315,32 @@ impl Memory {
             return;
         }
         self.absorb(host, std::slice::from_ref(announcement));
+        // Had the relay run before, one of three others would say so.
+        let may_speak = !self.doubts.is_founding || self.heard.len() >= MAJORITY;
         let findings = match subject {
+            _ if !may_speak => Findings::Nothing,
             Subject::Group(group) => self.find_group(host, group),
             Subject::From(from) => self.find_page(host, from, &announcement.statement.shards),
         };
         let known = self.ledger.all().cloned().collect();
         let report = Report { nonce: announcement.statement.nonce, known, findings };
+        let (Subject::Group(group) | Subject::From(group)) = subject;
+        if may_speak
+            && report.findings == Findings::Nothing
+            && let Some((footing, end_shard)) = self.footing(group)
+        {
+            let findings = findings_on(host, subject, &announcement.statement.shards, end_shard);
+            let report = Box::new(Report { findings, ..report.clone() });
+            host.send_when_synced(peer, EpochPeerMessage::Gathered { footing, report });
+        }
         host.send_when_synced(peer, EpochPeerMessage::Report(report));
     }
 
     /// Reports the votes that this node keeps, once the disk shows that it will cast no more.
     pub fn answer_heir(&self, host: &mut impl Host, heir: NodeId, subject: Subject) {
         let (Subject::Group(group) | Subject::From(group)) = subject;
-        let Some(end_shard) = self.custody.kept_votes_end(group.shard().0) else { return };
-        let findings = match subject {
-            Subject::Group(_) => group_findings(host, group),
-            Subject::From(_) => page_findings(host, group, &Shards::all(), end_shard),
-        };
+        let Some(end_shard) = self.custody.kept_end(group.shard().0) else { return };
+        let findings = findings_on(host, subject, &Shards::all(), end_shard);
         host.send_when_synced(
             heir,
             EpochPeerMessage::Kept { known: self.ledger.all().cloned().collect(), findings },
@@ -260,6 +351,16 @@ impl Memory {
     pub fn trusts(&mut self, host: &mut impl Host, peer: NodeId, report: &Report) -> bool {
         self.absorb(host, &report.known);
         self.heard.insert(peer.relay);
+        if report.known.iter().all(|life| life.relay != peer.relay) && report.findings != Findings::Nothing {
+            self.doubts.elders.insert(peer.relay);
+        }
+        // One relay's word would let it keep a new federation from ever voting.
+        if self.doubts.is_founding && (self.doubts.elders.len() > 1 || self.custody.once_whole.is_empty()) {
+            tracing::warn!("the federation has run before, so this counts as a lost disk and no first boot");
+            (self.doubts.is_founding, self.emptied) = (false, Shards::all());
+            self.disown_votes();
+            self.save(host);
+        }
         let ends = match &report.findings {
             Findings::Group { group, .. } => [group, group],
             Findings::Page { from, through, .. } => [from, through],
@@ -326,6 +427,10 @@ impl Memory {
         self.ledger.own().map(|own| own.statement.incarnation).unwrap_or_default()
     }
 
+    fn lives(&self) -> Incarnations {
+        self.ledger.incarnations(self.relay, Shard(self.owned.first().unwrap_or(0)))
+    }
+
     fn disown_votes(&mut self) {
         self.intact = Shards::default();
         self.custody.note_forgotten(self.life());
@@ -370,7 +475,9 @@ impl Memory {
         let mut returned = federation.operator(self.relay).tenures_of(&self.owned);
         returned.retain(|tenure| tenure.since > self.map_version.saturating_add(1));
         returned.iter().for_each(|tenure| self.set_aside(&tenure.shards));
-        self.map_version = federation.operator(self.relay).map_version;
+        let map_version = federation.operator(self.relay).map_version;
+        self.gathering.take_if(|_| map_version != self.map_version);
+        self.map_version = map_version;
         self.unswept = self.unswept.and_then(|unswept| id_from(unswept, &self.owned));
         has_gained || !returned.is_empty()
     }
@@ -425,6 +532,24 @@ impl Memory {
         self.unswept = self.owned.first().map(first_id);
         self.forgetful.clear();
         self.followed = Shards::default();
+        self.gathering = None;
+    }
+
+    fn note_what_is_intact(&mut self) {
+        self.custody.note_once_whole(OnceWhole {
+            shards: self.all_intact(),
+            life: self.life(),
+            is_vouched: false,
+        });
+    }
+
+    /// Release 0.6 leaves such a row as it is, so it counts only beside the memory that it was saved with.
+    fn side_row<T: DeserializeOwned + Default>(&self, store: &dyn Store, row: &[u8]) -> T {
+        let saved = Table::Memory.get::<(Hash, T)>(store, row);
+        saved
+            .filter(|(saved_with, _)| *saved_with == self.digest())
+            .map(|(_, value)| value)
+            .unwrap_or_default()
     }
 
     fn digest(&self) -> Hash {
@@ -434,8 +559,18 @@ impl Memory {
     fn save(&mut self, host: &mut impl Host) {
         self.emptied = &self.emptied - &self.all_intact();
         Table::Memory.put(host.store(), EMPTIED_ROW, &(self.digest(), &self.emptied));
+        self.note_what_is_intact();
+        Table::Memory.put(host.store(), ONCE_WHOLE_ROW, &(self.digest(), &self.custody.once_whole));
+        Table::Memory.put(host.store(), DOUBTS_ROW, &(self.digest(), &self.doubts));
         Table::Memory.put(host.store(), &[], &(FORMAT_VERSION, encode(self)));
         Table::Memory.put(host.store(), CUSTODY_ROW, &self.custody);
+    }
+}
+
+fn findings_on(host: &mut impl Host, subject: Subject, shards: &Shards, end_shard: u16) -> Findings {
+    match subject {
+        Subject::Group(group) => group_findings(host, group),
+        Subject::From(from) => page_findings(host, from, shards, end_shard),
     }
 }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use tessellate_consensus::Acceptor;
-use tessellate_wire::epoch::{AcceptorState, Subject, Value};
+use tessellate_wire::epoch::{AcceptorState, Footing, Subject, Value};
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{NodeId, RelayId, Time};
 
 use super::busy::Group;
 use super::timers::ASK_AGAIN_AFTER;
@@ -20,9 +20,15 @@ pub struct Merging {
     pub inherited_from: Option<NodeId>,
     attempt: Option<u64>,
     /// Reports from peers that are at a later slot, until this node has caught up with them.
-    reports: BTreeMap<RelayId, (NodeId, AcceptorState, Vec<Value>)>,
-    merged: RelaySet,
+    reports: BTreeMap<RelayId, (NodeId, Footing, AcceptorState, Vec<Value>)>,
+    merged: BTreeMap<RelayId, (NodeId, Footing)>,
     asked_at: Option<Time>,
+}
+
+impl Merging {
+    fn intact(&self) -> impl Iterator<Item = RelayId> {
+        self.merged.iter().filter(|(_, (_, footing))| *footing == Footing::Intact).map(|(relay, _)| *relay)
+    }
 }
 
 impl<H: Host> Group<'_, H> {
@@ -42,16 +48,22 @@ impl<H: Host> Group<'_, H> {
         // Unless this disk is known to be at fault, the faulty relay may be a peer, and never answer.
         let excused = usize::from(self.memory.is_intact(self.id));
         let needed = remembering.iter().filter(is_awaited).count().saturating_sub(excused).max(1);
-        self.is_recovered() || remembering.is_empty() || self.merging.merged.len() >= needed
+        self.is_recovered() || remembering.is_empty() || self.merging.intact().count() >= needed
     }
 
     /// The report counts towards the node's current incarnation.
-    pub fn handle_report(&mut self, from: NodeId, state: AcceptorState, values: Vec<Value>) {
+    pub fn handle_report(
+        &mut self,
+        from: NodeId,
+        footing: Footing,
+        state: AcceptorState,
+        values: Vec<Value>,
+    ) {
         self.follow_attempt();
         self.expect(from, state.slot);
         let voted = state.voted.iter().map(|vote| vote.choice.value);
         if voted.eq(values.iter().map(Value::hash)) && values.iter().all(job::is_complete) {
-            self.merging.reports.insert(from.relay, (from, state, values));
+            self.merging.reports.insert(from.relay, (from, footing, state, values));
         }
     }
 
@@ -62,11 +74,14 @@ impl<H: Host> Group<'_, H> {
         self.follow_attempt();
         let slot = self.slot();
         let ready: Vec<_> =
-            self.merging.reports.extract_if(.., |_, (_, state, _)| state.slot <= slot).collect();
-        for (_, (from, state, values)) in ready {
-            self.merge(from, &state, &values);
+            self.merging.reports.extract_if(.., |_, (_, _, state, _)| state.slot <= slot).collect();
+        for (_, (from, footing, state, values)) in ready {
+            self.merge(from, footing, &state, &values);
         }
-        if self.merging.merged.len() >= MAJORITY {
+        let merged = Vec::from_iter(self.merging.merged.values().copied());
+        if self.merging.intact().count() >= MAJORITY
+            || self.memory.recovers_through(self.id, &merged).is_some()
+        {
             self.row.recovered_in = self.memory.attempt();
             // Anyone can name a group that does not exist, and that must not leave a row.
             if self.row.acceptor != Acceptor::default() {
@@ -79,7 +94,7 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    fn merge(&mut self, from: NodeId, state: &AcceptorState, values: &[Value]) {
+    fn merge(&mut self, from: NodeId, footing: Footing, state: &AcceptorState, values: &[Value]) {
         let mut acceptor = self.row.acceptor.clone();
         let members = self.members();
         if !acceptor.merge(self.host.federation(), self.id, state, members) {
@@ -88,7 +103,7 @@ impl<H: Host> Group<'_, H> {
         if from.relay == self.host.id().relay {
             self.merging.inherited_from = Some(from);
         } else {
-            self.merging.merged.insert(from.relay);
+            self.merging.merged.insert(from.relay, (from, footing));
         }
         for (vote, value) in state.voted.iter().zip(values) {
             if acceptor.state().voted.contains(vote) {
@@ -108,7 +123,7 @@ impl<H: Host> Group<'_, H> {
         self.wake_by(self.now + ASK_AGAIN_AFTER);
         for peer in self.peers() {
             let is_kept = self.merging.reports.contains_key(&peer.relay) && self.is_behind();
-            if !self.merging.merged.contains(peer.relay) && !is_kept {
+            if self.merging.intact().all(|relay| relay != peer.relay) && !is_kept {
                 self.memory.ask(self.host, peer, Subject::Group(self.id));
             }
         }

@@ -10,7 +10,9 @@ mod chapters;
 mod checkpoints;
 mod clearance;
 mod custody;
+mod doubts;
 mod finishing;
+mod gathering;
 mod horizon;
 mod host;
 mod inheriting;
@@ -46,9 +48,9 @@ use memory::Memory;
 pub use memory::holds_shards;
 use pages::PageBudgets;
 use serde::{Deserialize, Serialize};
-use sweep::Sweep;
+use sweep::{Page, Sweep};
 use tessellate_group::{Assumption, Intent, IntentId};
-use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings, Footing, Report};
 use tessellate_wire::peer::{DirectoryCheck, Finding};
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Shards, Time};
@@ -301,16 +303,12 @@ impl Epochs {
                 self.memory.answer(host, from, &announcement, subject)
             }
             Message::Outdated(known) => self.memory.absorb(host, &known),
-            Message::Report(report) if self.memory.trusts(host, from, &report) => match report.findings {
-                Findings::Group { group, state, values } => {
-                    self.visit(host, group, |group| group.handle_report(from, state, values));
-                }
-                Findings::Page { from: first, through, groups } => {
-                    self.sweep.handle_page(host, &self.memory, from, first..=through, groups);
-                }
-                Findings::Nothing => {}
-            },
-            Message::Report(_) => {}
+            Message::Report(report) => self.handle_report(host, from, Footing::Intact, report),
+            Message::Gathered { footing, report } => self.handle_report(host, from, footing, *report),
+            Message::AskPast if from.relay == host.id().relay => {
+                host.send_when_synced(from, Message::Past(Box::new(self.memory.past())))
+            }
+            Message::Past(past) if from.relay == host.id().relay => self.memory.handle_past(from, *past),
             Message::AskKept(subject) if from.relay == host.id().relay => {
                 self.memory.answer_heir(host, from, subject)
             }
@@ -318,9 +316,29 @@ impl Epochs {
                 self.memory.absorb(host, &known);
                 self.handle_kept(host, from, findings);
             }
-            Message::AskKept(_) | Message::Kept { .. } => {}
+            Message::AskKept(_) | Message::Kept { .. } | Message::AskPast | Message::Past(_) => {}
         }
         self.sweep.follow(host, &self.memory);
+    }
+
+    fn handle_report(&mut self, host: &mut impl Host, from: NodeId, footing: Footing, report: Report) {
+        if !self.memory.trusts(host, from, &report) {
+            return;
+        }
+        match report.findings {
+            Findings::Group { group, state, values } => {
+                self.visit(host, group, |group| group.handle_report(from, footing, state, values));
+            }
+            Findings::Page { from: first, through, groups } => {
+                self.sweep.handle_page(
+                    host,
+                    &self.memory,
+                    first,
+                    Page { peer: from, footing, through, groups },
+                );
+            }
+            Findings::Nothing => {}
+        }
     }
 
     /// Whether to store an intent that a device submits. Its author need not be a member yet.

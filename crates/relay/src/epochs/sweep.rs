@@ -4,10 +4,9 @@
 //! merge, so after a mere reboot the sweep touches almost no group.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tessellate_wire::epoch::Subject;
+use tessellate_wire::epoch::{Footing, Subject};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, NodeId, RelayId, Time};
 
@@ -20,12 +19,21 @@ use super::timers::{ASK_AGAIN_AFTER, LINGER, RECOVERY_STALLS};
 const WINDOW_GROUPS: usize = 1024;
 const TURN_GROUPS: usize = 64;
 
+pub struct Page {
+    pub peer: NodeId,
+    pub footing: Footing,
+    pub through: GroupId,
+    pub groups: Vec<(GroupId, u128)>,
+}
+
 #[derive(Default)]
 pub struct Sweep {
     attempt: Option<u64>,
     from: Option<GroupId>,
     has_quorum: bool,
-    pages: BTreeMap<RelayId, (GroupId, Vec<(GroupId, u128)>)>,
+    pages: BTreeMap<RelayId, Page>,
+    /// Those of relays that are not intact. See [`super::gathering`].
+    gathered: BTreeMap<RelayId, Page>,
     asked_at: Option<Time>,
     /// Since when it has lacked three pages.
     short_since: Option<Time>,
@@ -68,17 +76,12 @@ impl Sweep {
         self.wake_at
     }
 
-    pub fn handle_page(
-        &mut self,
-        host: &impl Host,
-        memory: &Memory,
-        peer: NodeId,
-        span: RangeInclusive<GroupId>,
-        groups: Vec<(GroupId, u128)>,
-    ) {
+    pub fn handle_page(&mut self, host: &impl Host, memory: &Memory, from: GroupId, page: Page) {
         self.follow(host, memory);
-        if self.from == Some(*span.start()) && !span.is_empty() && self.through.is_none() {
-            self.pages.insert(peer.relay, (*span.end(), groups));
+        if self.from == Some(from) && from <= page.through && self.through.is_none() {
+            let pages = if page.footing == Footing::Intact { &mut self.pages } else { &mut self.gathered };
+            pages.insert(page.peer.relay, page);
+            self.gathered.retain(|relay, _| !self.pages.contains_key(relay));
             self.wake_at = Some(host.clock().now);
         }
     }
@@ -131,7 +134,19 @@ impl Sweep {
         let is_all =
             self.pages.len() == RELAYS - 1 || unheard.iter().all(|peer| host.round_trip(*peer).is_none());
         if self.pages.len() >= MAJORITY && (is_late || is_all) {
-            return self.compare(host, memory, from);
+            let mut pages: Vec<_> = std::mem::take(&mut self.pages).into_values().collect();
+            pages.sort_by_key(|page| std::cmp::Reverse(page.through));
+            pages.truncate(MAJORITY);
+            return self.compare(host, memory, from, pages[0].through, pages);
+        }
+        let all = self.pages.values().chain(self.gathered.values()).map(|page| (page.peer, page.footing));
+        if let Some(through) = memory.recovers_through(from, &Vec::from_iter(all))
+            && self.pages.len() < MAJORITY
+        {
+            (self.has_quorum, self.short_since) = (true, None);
+            self.pages.append(&mut self.gathered);
+            let pages = std::mem::take(&mut self.pages).into_values().collect();
+            return self.compare(host, memory, from, through, pages);
         }
         if is_late {
             self.asked_at = Some(now);
@@ -140,12 +155,17 @@ impl Sweep {
         self.wake_at = self.asked_at.map(|at| at + patience);
     }
 
-    fn compare(&mut self, host: &mut impl Host, memory: &Memory, from: GroupId) {
-        let mut pages: Vec<_> = std::mem::take(&mut self.pages).into_values().collect();
-        pages.sort_by_key(|(through, _)| std::cmp::Reverse(*through));
-        pages.truncate(MAJORITY);
-        let through = pages[MAJORITY - 1].0;
-        let listed: BTreeSet<(GroupId, u128)> = pages.into_iter().flat_map(|(_, groups)| groups).collect();
+    /// It covers no more than the shortest page does.
+    fn compare(
+        &mut self,
+        host: &mut impl Host,
+        memory: &Memory,
+        from: GroupId,
+        last: GroupId,
+        pages: Vec<Page>,
+    ) {
+        let through = pages.iter().map(|page| page.through).fold(last, GroupId::min);
+        let listed: BTreeSet<(GroupId, u128)> = pages.into_iter().flat_map(|page| page.groups).collect();
         for (group, fingerprint) in listed {
             if (from..=through).contains(&group) && memory.owns(group) {
                 let row = AcceptorRow::read(host.store(), group);

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Three relays have not answered for the next groups to recover: the node says that it cannot vote.
 pub const RECOVERY_STALLS: Duration = Duration::from_secs(3);
+/// After all relays may have been restored: devices can no longer hand back epochs under retired keys.
+pub const HANDING_BACK: Duration = Duration::from_hours(90 * 24);
 /// Epochs that were asked for have not come: they are asked for again.
 pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
 /// That is no longer put off because other groups' histories are coming from the same peer.

@@ -8,6 +8,7 @@
 use rand::seq::IteratorRandom;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Shards};
 
@@ -40,6 +41,16 @@ impl<S: Store> Owner<S> {
                 }
             });
         }
+    }
+
+    /// See [`crate::epochs::Epochs::gather`]. With every relay's records here, the gathered shards are also filled.
+    pub(super) fn gather_votes(&mut self) {
+        if self.shared.epochs.is_recovered() || self.follower.caught_up_with(RELAYS - 1).is_none() {
+            return;
+        }
+        let has_records_of = |keeper| self.follower.has_all_of(keeper);
+        let gathered = self.shared.with_epochs(|epochs, host| epochs.gather(host, has_records_of));
+        self.follower.filling.note_filled(&mut self.shared.store, &gathered);
     }
 
     /// Returns the heirs.
@@ -94,12 +105,16 @@ impl<S: Store> Owner<S> {
 
 /// Whether a keeper and its heir may say this to each other. Nothing that counts towards a majority is among it.
 pub fn is_for_handover(message: &PeerMessage) -> bool {
-    use EpochPeerMessage::{AskKept, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept};
+    use EpochPeerMessage::{
+        AskKept, AskPast, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept, Past,
+    };
     match message {
         PeerMessage::Repair(_) => true,
         PeerMessage::Epoch(message) => matches!(
             message,
             AskKept(_)
+                | AskPast
+                | Past(_)
                 | Kept { .. }
                 | Fetch { .. }
                 | Epochs { .. }

@@ -421,6 +421,7 @@ impl<S: Store> Owner<S> {
         self.review_filling();
         self.review_health();
         self.ask_for_next_step();
+        self.gather_votes();
         let heirs = self.offer_kept_shards();
         self.feed
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));

@@ -45,6 +45,8 @@ pub struct Shared<S> {
     pub(super) rewrites: Rewrites,
     pub(super) erasures: Erasures,
     pub(super) bucket: BucketState,
+    /// No allowance has a debt that waits for an agreed date.
+    pub(super) are_debts_dated: bool,
     pub(super) retired_lists: RetiredLists,
 }
 
@@ -75,6 +77,7 @@ impl<S: Store> Shared<S> {
             rewrites,
             erasures,
             bucket: BucketState::default(),
+            are_debts_dated: false,
             retired_lists,
         }
     }

@@ -72,6 +72,30 @@ fn an_empty_disk_does_not_count_towards_another_recovery() {
 }
 
 #[test]
+fn nor_does_one_that_is_started_as_for_a_first_boot() {
+    // Federations of early releases began without announcing a life.
+    for has_announced in [true, false] {
+        let mut world = World::new(5, 5);
+        if has_announced {
+            restart(&mut world, 0, Boot::Unproven);
+            world.run_for(ms(2000));
+        }
+        let disk = world.stop(node(4));
+        world.stop(node(0));
+        world.tap = Box::new(|from, to, _| to != node(0) || from == node(1));
+        world.start(node(0), MemoryStore::default(), Boot::Founding);
+        restart(&mut world, 1, Boot::Lost);
+        for _ in 0..2 {
+            world.run_for(ms(3000));
+            assert!(!world.relays[&node(1)].epochs.can_vote(), "it has recovered from an empty disk");
+            world.tap = Box::new(|_, _, _| true);
+        }
+        world.start(node(4), disk, Boot::Current);
+        assert!(world.change(2).is_some());
+    }
+}
+
+#[test]
 fn a_wiped_node_gets_an_unused_group_back_by_itself() {
     let mut world = World::new(6, 5);
     (0..3).for_each(|who| assert!(world.change(who).is_some()));

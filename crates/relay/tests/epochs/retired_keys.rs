@@ -77,14 +77,45 @@ fn a_member_with_three_retired_keys_cannot_bring_relays_an_epoch() {
     assert_eq!(world.epoch_at(node(0)), Some(1), "the forged epoch was taken");
 }
 
-/// An open bug. After a restore of all five, an honest device hands back epochs that look the same.
 #[test]
-#[should_panic(expected = "the forged epoch was taken")]
 fn three_retired_keys_bring_no_epoch_to_a_group_that_has_had_none_since() {
     let mut world = World::new(41, 5);
     let retired = [0, 1, 2].map(|seat| rotate(&mut world, seat));
     let forged = forge(&mut world, &retired);
     world.request(0, EpochRequest::Carry(vec![forged]));
+    world.run_for(ms(100));
+    assert_eq!(world.epoch_at(node(0)), Some(0), "the forged epoch was taken");
+}
+
+/// Returns whether a device can bring an epoch under retired keys, after so many relays have rebooted together.
+fn is_taken_after_reboots(count: usize) -> bool {
+    let mut world = World::new(41, 5);
+    for (seat, disk) in Vec::from_iter((0..count).map(|seat| (seat, world.stop(node(seat))))) {
+        world.start(node(seat), disk, Boot::Unproven);
+        world.connect(seat, node(seat));
+    }
+    world.run_for(ms(3000));
+    let retired = [0, 1, 2].map(|seat| rotate(&mut world, seat));
+    let epoch = forge(&mut world, &retired);
+    world.request(0, EpochRequest::Carry(vec![epoch]));
+    world.run_for(ms(100));
+    world.epoch_at(node(0)) == Some(1)
+}
+
+#[test]
+fn only_relays_that_may_all_have_been_restored_take_such_an_epoch_back() {
+    assert_eq!([1, 3, 5].map(is_taken_after_reboots), [false, false, true]);
+}
+
+/// An open bug. A peer that passes on an old epoch looks the same.
+#[test]
+#[should_panic(expected = "the forged epoch was taken")]
+fn a_liar_with_two_retired_keys_brings_no_epoch_to_a_group_that_has_had_none_since() {
+    let mut world = World::new(41, 5);
+    let keys = [rotate(&mut world, 1), rotate(&mut world, 2), signer(&world, 4)];
+    let (epochs, group) = (vec![forge(&mut world, &keys)], world.group);
+    let message = EpochPeerMessage::Epochs { group, epochs, newest: 1 };
+    world.at(node(0), |epochs, host| epochs.handle_peer(host, node(4), message));
     world.run_for(ms(100));
     assert_eq!(world.epoch_at(node(0)), Some(0), "the forged epoch was taken");
 }

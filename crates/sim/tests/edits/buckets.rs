@@ -439,3 +439,16 @@ fn no_procedure_loses_an_attachment_to_a_fault_at_any_stage() {
         [10, 700, 6_000].into_iter().for_each(|after| follow_everywhere(procedure, ms(after)));
     }
 }
+
+#[test]
+fn objects_that_leave_a_bucket_are_soon_back_although_nobody_reads_them() {
+    let (mut world, ann, ..) = stored(1);
+    world.kill(ann);
+    world.run_for(Duration::from_secs(5));
+    world.bucket(relay(0)).lose_all();
+    world.bucket(relay(1)).objects.pop_last();
+    world.run_for(Duration::from_secs(80));
+    assert!(world.bucket(relay(0)).bytes() >= SIZE, "an emptied bucket went unnoticed");
+    world.run_for(Duration::from_secs(240));
+    assert!(world.bucket(relay(1)).bytes() >= SIZE, "a single loss went unnoticed");
+}

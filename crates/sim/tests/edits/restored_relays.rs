@@ -162,3 +162,23 @@ fn edit_after_later_changes(changes: usize) -> (bool, bool) {
 fn an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key() {
     assert_eq!([20, 70].map(edit_after_later_changes), [(true, true), (false, false)]);
 }
+
+/// An open bug. A device keeps only its last epochs.
+#[test]
+#[should_panic(expected = "it waits for good")]
+fn a_device_that_is_far_ahead_of_restored_relays_carries_on() {
+    assert_eq!(edit_after_later_changes(70), (true, true), "it waits for good");
+}
+
+/// An open bug. A viewer keeps the merged board, without its authors' signatures.
+#[test]
+#[should_panic(expected = "synced without the saved edit")]
+fn a_viewer_supplies_what_only_it_holds_to_restored_relays() {
+    let (mut world, [ann, _, viewer], group, ()) = restore_after(|world, [ann, bob, _], group| {
+        world.kill(ann);
+        world.set(bob, group, "key", "1");
+    });
+    [viewer, ann].into_iter().for_each(|device| world.start(device));
+    world.run_for(Duration::from_secs(60));
+    assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
+}

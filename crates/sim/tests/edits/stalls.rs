@@ -351,3 +351,18 @@ fn six_copies_of_a_device_sync_after_all_relays_were_paused() {
     };
     assert!(world.run_within(Duration::from_secs(10), are_synced));
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "an answer took")]
+fn a_slow_disk_does_not_delay_two_who_answer_each_other() {
+    let mut world = World::new(1);
+    let (devices @ [_, _], group) = team(&mut world);
+    world.slow_disk(relay(0), ms(900));
+    for turn in 0..100 {
+        let (key, began) = (turn.to_string(), world.now());
+        world.set(devices[turn % 2], group, &key, "1");
+        crate::await_key(&mut world, devices[1 - turn % 2], group, &key);
+        assert!(world.now() - began < ms(1000), "an answer took {:?}", world.now() - began);
+    }
+}

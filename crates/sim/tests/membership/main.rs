@@ -17,6 +17,7 @@ mod faulty;
 mod forgotten_epochs;
 mod former_groups;
 mod founding;
+mod gathering;
 mod getting_in;
 mod invites;
 mod joining;

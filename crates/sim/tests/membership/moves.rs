@@ -21,11 +21,11 @@ use crate::revoking::{is_seated, linked};
 use crate::support::{Membership, seconds};
 use crate::trimming::{age, world_with_checkpoints};
 
-fn node(seat: usize, number: u16) -> NodeId {
+pub fn node(seat: usize, number: u16) -> NodeId {
     NodeId { relay: relay(seat), number }
 }
 
-fn tell_all(world: &mut World) {
+pub fn tell_all(world: &mut World) {
     world.nodes().into_iter().for_each(|node| world.tell_map(node));
 }
 
@@ -44,7 +44,7 @@ fn assert_whole(world: &mut World, bob: Dev, group: GroupId) {
 }
 
 /// The first three relays vote for Ann's change, so it is chosen, but nobody learns that and she is then gone.
-fn choose_unseen(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
+pub fn choose_unseen(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
     world.kill(bob);
     world.prefer_relay(ann, relay(0));
     world.run_for(seconds(2));
@@ -577,9 +577,7 @@ fn no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_vo
     }
 }
 
-/// An open bug. A node in between cannot prove that it never voted, so operators have to vouch.
 #[test]
-#[should_panic(expected = "until all vote after")]
 fn no_short_sequence_of_maps_makes_relays_forget_their_votes() {
     for owners in [&[1, 0][..], &[1, 2], &[1, 0, 1], &[1, 0, 2], &[1, 2, 0], &[1, 2, 1]] {
         for (sleeper, from) in (0..3).flat_map(|sleeper| (0..owners.len()).map(move |from| (sleeper, from))) {
@@ -643,16 +641,13 @@ fn pass_through_new_nodes(do_they_run: bool) {
     world.commit(bob, group, Change::Rotate);
 }
 
-/// An open bug, as above.
 #[test]
-#[should_panic(expected = "until the votes are back")]
 fn shards_keep_their_votes_on_a_way_through_new_nodes() {
     pass_through_new_nodes(true);
 }
 
-/// An open bug. Such a node cannot tell that it is new, and has not lost a disk with votes. Operators have to vouch.
+/// Such a node cannot tell that it is new, and has not lost a disk with votes.
 #[test]
-#[should_panic(expected = "until the votes are back")]
 fn shards_keep_their_votes_on_a_way_through_nodes_that_had_never_run() {
     pass_through_new_nodes(false);
 }

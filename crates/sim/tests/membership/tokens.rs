@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::Host;
-use tessellate_sim::{Dev, World, relay};
-use tessellate_wire::SecretKey;
+use tessellate_sim::{Dev, Setup, World, relay};
 use tessellate_wire::admission::{AdmissionToken, Grant, Holder};
 use tessellate_wire::crypto::Seed;
+use tessellate_wire::{Rng, SecretKey};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -67,4 +68,44 @@ fn a_node_that_restarts_alone_keeps_to_a_tokens_limit() {
         is_admitted(&mut world, user)
     };
     assert_eq!(users.map(admit), [true, false, false]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "each node has admitted one")]
+fn a_tokens_limit_holds_for_all_nodes_together() {
+    let mut world = World::new(2);
+    let users: [Dev; 2] = world.add_users();
+    let grant = Grant { holder: Holder::UsersPerMonth { limit: 1, serial: 1 }, expires_unix_s: None };
+    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
+    let admit = |seat: usize| {
+        world.prefer_relay(users[seat], relay(seat));
+        is_admitted(&mut world, users[seat])
+    };
+    assert_eq!([0, 1].map(admit), [true, false], "each node has admitted one");
+}
+
+#[test]
+fn nodes_without_an_agreed_date_keep_to_a_users_allowance() {
+    let mut setup = Setup::new(2);
+    setup.limits.user_bytes_per_month = 100_000;
+    let mut world = World::with(setup);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    (0..5).for_each(|seat| world.kill(relay(seat)));
+    (0..2).for_each(|seat| world.start(relay(seat)));
+    relay(0).others().for_each(|other| world.cut(ann, other));
+    let mut content = vec![0; 60_000];
+    let mut rng = Rng::seed_from_u64(1);
+    let mut is_saved = |world: &mut World| {
+        rng.fill(&mut content[..]);
+        world.act(ann, |core| core.add_attachment(group.first_board(), &content)).unwrap();
+        world.run_for(30 * SECOND);
+        world.device(ann).board_status(group.first_board()).unsaved_attachments == 0
+    };
+    assert!(is_saved(&mut world) && is_saved(&mut world));
+    assert!(!is_saved(&mut world), "the debt was not counted");
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(20 * SECOND);
+    assert!(!is_saved(&mut world), "the debt was forgotten");
 }

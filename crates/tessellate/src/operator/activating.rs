@@ -30,7 +30,8 @@ pub struct Evidence {
     /// is connected to. Repeat it until all your nodes are among them
     #[arg(long, value_name = "NODE_TOML")]
     ask: Vec<PathBuf>,
-    /// Ask no node. Make sure yourself that your federation file is current, and that your nodes have any features
+    /// Ask no node. Make sure yourself that your federation file is current, that your nodes have any features, and
+    /// that no rival change of keys is being endorsed
     #[arg(long, conflicts_with = "ask")]
     pub unchecked: bool,
 }

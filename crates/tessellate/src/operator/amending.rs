@@ -11,12 +11,12 @@ use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Charter, Federation, PublicKey, RelayId, RelaySet};
+use tessellate_wire::{Charter, Features, Federation, PublicKey, RelayId, RelaySet, Signature};
 
 use super::description::{Description, VERSION};
 use super::fleet::{Answer, Fleet};
-use super::seat::{Seat, SeatFiles, save_federation};
-use super::{activating, token_keys};
+use super::seat::{Seat, SeatFiles, save_federation, take_up_learned};
+use super::{activating, rivals, token_keys};
 use crate::output;
 
 pub const OTHER_GENERATION: &str = "the proposal is for another federation or generation; `operator merge` the newest file, and propose from that";
@@ -148,10 +148,10 @@ impl Command {
             }
             Command::Endorse { seat, evidence, proposal: path } => match Proposed::load(&path)? {
                 Proposed::Features(features) => features.endorse(&Seat::open(seat)?, &evidence, &path),
-                Proposed::TokenKeys(keys) => keys.endorse(&consult_nodes(seat, &evidence)?.0, &path),
+                Proposed::TokenKeys(keys) => keys.endorse(&consult_nodes(seat, &evidence)?.0.seat, &path),
                 Proposed::SeatKey => {
-                    let (seat, reports) = consult_nodes(seat, &evidence)?;
-                    endorse(&seat, &reports, &path)
+                    let (fleet, reports) = consult_nodes(seat, &evidence)?;
+                    endorse(&fleet, &reports, &evidence, &path)
                 }
             },
             Command::Amend { federation, proposal: path } => {
@@ -215,19 +215,43 @@ fn propose(
 }
 
 /// Nodes never write the operator's file, and would ignore what is signed for keys that they have left behind.
-fn consult_nodes(files: SeatFiles, evidence: &activating::Evidence) -> anyhow::Result<(Seat, Vec<Report>)> {
+fn consult_nodes(files: SeatFiles, evidence: &activating::Evidence) -> anyhow::Result<(Fleet, Vec<Report>)> {
     let (mut fleet, mut reports) = (Fleet::from(Seat::open(files)?), Vec::new());
-    for Answer { name, outcome, .. } in if evidence.unchecked { Vec::new() } else { fleet.survey() } {
+    if evidence.unchecked {
+        return Ok((fleet, reports));
+    }
+    let is_heard =
+        |answer: &Answer<Report>| answer.outcome.as_ref().err().is_none_or(|error| error.is::<NewerKey>());
+    for Answer { name, outcome, .. } in
+        rivals::repeat_until(|| fleet.survey(), |all| all.iter().any(is_heard))
+    {
         match outcome {
             Ok(report) => reports.push(report),
             Err(error) if error.is::<NewerKey>() => return Err(error.context(name)),
             Err(_) => {}
         }
     }
-    if reports.is_empty() && !evidence.unchecked {
-        output::note("note: none of your nodes answers, so this goes by your federation file alone");
+    ensure!(
+        !reports.is_empty(),
+        "none of your nodes answers; pass --unchecked if you are sure that your federation file is current"
+    );
+    Ok((fleet, reports))
+}
+
+/// The first look keeps an operator from binding itself to a proposal that has already lost.
+fn sign_unrivalled(fleet: &Fleet, amendment: &Amendment, is_checked: bool) -> anyhow::Result<Signature> {
+    let caller = fleet.caller();
+    // Nodes of release 0.6 can neither note an endorsement nor tell of one.
+    if !caller.charter.federation.features.contains(Features::SAFEGUARDS) || !is_checked {
+        let signature = fleet.seat.endorse(amendment)?;
+        rivals::tell_nodes(&caller, amendment);
+        return Ok(signature);
     }
-    Ok((fleet.seat, reports))
+    rivals::ensure_none(&caller, amendment)?;
+    let signature = fleet.seat.endorse(amendment)?;
+    rivals::declare(&caller, amendment)?;
+    rivals::ensure_none(&caller, amendment)?;
+    Ok(signature)
 }
 
 /// A new operator starts with empty disks, which it fills from three other relays.
@@ -238,7 +262,13 @@ fn could_refill(seat: RelayId, report: &Report) -> bool {
     RelayId::ALL.len() - unfit.len() >= MAJORITY
 }
 
-fn endorse(seat: &Seat, reports: &[Report], path: &Path) -> anyhow::Result<()> {
+fn endorse(
+    fleet: &Fleet,
+    reports: &[Report],
+    evidence: &activating::Evidence,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let seat = &fleet.seat;
     let federation = &seat.file.charter.federation;
     let mut proposal = Proposal::load(path, federation)?;
     ensure!(
@@ -248,7 +278,9 @@ fn endorse(seat: &Seat, reports: &[Report], path: &Path) -> anyhow::Result<()> {
     );
     let change = &mut proposal.change;
     change.endorsements.retain(|(relay, _)| *relay != seat.signer.relay);
-    change.endorsements.push((seat.signer.relay, seat.endorse(&change.amendment)?));
+    change
+        .endorsements
+        .push((seat.signer.relay, sign_unrivalled(fleet, &change.amendment, !evidence.unchecked)?));
     let (old, endorsers) =
         (&federation.operator(change.amendment.seat).name, change.endorsers(federation).len());
     files::replace(path, toml::to_string(&proposal)?.as_bytes())?;
@@ -262,7 +294,9 @@ fn endorse(seat: &Seat, reports: &[Report], path: &Path) -> anyhow::Result<()> {
 /// Takes only what a node or a device would, and prints the fingerprint.
 fn update(path: &Path, offer: impl FnOnce(&Charter) -> anyhow::Result<Charter>) -> anyhow::Result<()> {
     let mut file = FederationFile::load_signed(path)?;
-    let offered = offer(&file.charter)?;
+    let mut newest = file.clone();
+    take_up_learned(&mut newest, &[path]);
+    let offered = offer(&newest.charter)?;
     if let Some(merged) = file.charter.merge(&offered)? {
         file.charter = merged;
         save_federation(path, &file)?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use tessellate_node::cluster::node_name;
+use tessellate_node::trunk::NewerKey;
 use tessellate_node::{NodeFile, Report};
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Federation, NodeId, Shards};
@@ -150,8 +151,12 @@ impl Change {
 fn ensure_at_rest(seat: Seat) -> anyhow::Result<Seat> {
     let (last, mut fleet) = (seat.settled().map_version, Fleet::from(seat));
     for Answer { name, outcome, .. } in fleet.survey() {
-        if let Some(moves) = outcome.ok().as_ref().and_then(moves) {
-            bail!("{name}: {moves}; wait for that, or pass --unchecked to move them all at once");
+        match outcome.map(|report| moves(&report)) {
+            Ok(Some(moves)) => {
+                bail!("{name}: {moves}; wait for that, or pass --unchecked to move them all at once")
+            }
+            Err(error) if error.is::<NewerKey>() => return Err(error.context(name)),
+            _ => {}
         }
     }
     ensure!(

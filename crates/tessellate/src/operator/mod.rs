@@ -9,6 +9,7 @@ mod fleet;
 mod forming;
 mod maps;
 mod placement;
+mod rivals;
 mod rolling_restart;
 mod seat;
 mod status;

@@ -8,7 +8,7 @@ use tessellate_node::trunk::Caller;
 use tessellate_wire::federation::NodeInfo;
 
 use super::fleet::{Fleet, Whereabouts};
-use super::status::{obstacle_to_remedy, obstacle_to_restart, release, wait_until_safe};
+use super::status::{obstacle_after_restart, obstacle_to_remedy, release, wait_until_safe};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -58,7 +58,7 @@ fn restart(caller: &Caller, node: &NodeInfo, longest: Duration) -> anyhow::Resul
         ensure!(report.run != run, "it has not restarted yet");
         Ok(report)
     };
-    let report = wait_until_safe(fetch, obstacle_to_restart, longest)?;
+    let report = wait_until_safe(fetch, obstacle_after_restart, longest)?;
     output::progress(format!("restarted {}, which runs {}", report.name, release(report.release)));
     Ok(())
 }

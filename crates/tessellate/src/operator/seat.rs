@@ -56,7 +56,7 @@ impl Seat {
     /// Also takes up what a node has learned whose folder holds `neighbour`.
     pub fn open_near(paths: SeatFiles, neighbour: &Path) -> anyhow::Result<Seat> {
         let (mut file, keys) = (FederationFile::load_signed(&paths.federation)?, KeyFile::load(&paths.keys)?);
-        take_up_learned(&mut file, [&paths.federation, neighbour]);
+        take_up_learned(&mut file, &[&paths.federation, neighbour]);
         let signer = keys.signer(&file.charter.federation).with_context(|| {
             format!(
                 "no key in {} is a relay's current key in {}",
@@ -193,9 +193,9 @@ impl Seat {
 
 /// Nodes never write the operator's file, so it may lack maps and keys that the nodes on this machine have learned.
 /// What does not load, or is of another federation, is passed over.
-fn take_up_learned(file: &mut FederationFile, neighbours: [&Path; 2]) {
+pub fn take_up_learned(file: &mut FederationFile, neighbours: &[&Path]) {
     let installed = std::fs::read_dir(NODE_FOLDERS).into_iter().flatten().flatten().map(|entry| entry.path());
-    for folder in installed.chain(neighbours.map(|path| files::folder_of(path).to_owned())) {
+    for folder in installed.chain(neighbours.iter().map(|path| files::folder_of(path).to_owned())) {
         let learned = FederationFile::load_signed(&folder.join(files::LEARNED_FEDERATION));
         if let Ok(Ok(Some(merged))) = learned.map(|learned| file.charter.merge(&learned.charter)) {
             file.charter = merged;

@@ -133,13 +133,27 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
 }
 
 pub fn obstacle_to_restart(report: &Report) -> Option<String> {
-    obstacle_to_remedy(report).or_else(|| (!report.core.is_level).then(|| repair(report)))
+    obstacle_among_peers(report, true).or_else(|| (!report.core.is_level).then(|| repair(report)))
+}
+
+/// Other relays' buckets may still be waiting for their own remedy.
+pub fn obstacle_after_restart(report: &Report) -> Option<String> {
+    obstacle_among_peers(report, false).or_else(|| (!report.core.is_level).then(|| repair(report)))
 }
 
 /// The same, but for a failed bucket or a full disk. New settings may be what mends those, and they take a restart.
 pub fn obstacle_to_remedy(report: &Report) -> Option<String> {
+    obstacle_among_peers(report, !report.core.bucket.as_ref().is_some_and(|bucket| bucket.is_failing))
+}
+
+fn obstacle_among_peers(report: &Report, do_buckets_count: bool) -> Option<String> {
+    let is_excused = |name: &String| {
+        let mut peers = report.peer_names.iter().zip(&report.core.peers);
+        !do_buckets_count
+            && peers.any(|(known, peer)| known == name && peer.is_up && peer.can_vote && peer.is_level)
+    };
     (unfinished_duty(report))
-        .or_else(|| (!report.unready_peers.is_empty()).then(|| waiting_for_peers(report)))
+        .or_else(|| (!report.unready_peers.iter().all(is_excused)).then(|| waiting_for_peers(report)))
         .or_else(|| own_obstacle(report))
 }
 
@@ -221,6 +235,9 @@ fn state(report: &Report) -> String {
         }
         ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
         ([], false, true) if does_bucket_fail => "ready, but its bucket fails".into(),
+        ([], false, true) if report.core.bucket.as_ref().is_some_and(|bucket| bucket.keeps_versions) => {
+            "ready, but its bucket keeps versions of erased attachments".into()
+        }
         ([], false, true) => "ready".into(),
         _ if does_bucket_fail => format!(
             "keeping shards [{}], and its bucket fails; if their new owner cannot finish, mend that or write this node off",
@@ -342,4 +359,33 @@ fn print_peers(report: &Report) -> anyhow::Result<()> {
         output::line(format!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}  {release}"))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tessellate_wire::charter::Edition;
+
+    use super::*;
+
+    #[test]
+    fn others_failed_buckets_hold_up_only_a_node_whose_own_still_serves() {
+        let report = |is_failing: bool| -> Report {
+            let peer = |relay: u8| {
+                json!({ "node": { "relay": relay, "number": 0 }, "is_up": true, "can_vote": true,
+                    "is_repaired": true, "is_level": true, "lacks_blobs": true })
+            };
+            let core = json!({ "can_vote": true, "is_level": true, "peers": [peer(1), peer(2)],
+                "bucket": { "is_failing": is_failing } });
+            let names = ["oslo-0", "lagos-0"];
+            let report = json!({ "name": "tokyo-0", "id": { "relay": 0, "number": 0 }, "core": core,
+                "peer_names": names, "unready_peers": names, "pid": 1, "shards": "0..4096", "boot": "current",
+                "edition": Edition::default(), "uptime": Duration::ZERO, "busy": Duration::ZERO, "turns": 0,
+                "is_draining": false, "stored_bytes": 0, "disk_free_bytes": 0, "is_disk_nearly_full": false,
+                "trunks": [] });
+            serde_json::from_value(report).unwrap()
+        };
+        assert_eq!([obstacle_to_remedy(&report(true)), obstacle_after_restart(&report(false))], [None, None]);
+        assert!(obstacle_to_remedy(&report(false)).is_some());
+    }
 }

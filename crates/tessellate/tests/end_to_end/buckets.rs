@@ -99,7 +99,7 @@ fn a_mount_point_is_refused_as_a_bucket() {
 }
 
 /// A service with one object and no call to delete many. Returns its endpoint.
-fn serve_one_object(version: &'static str) -> String {
+fn serve_one_object(version: &'static str, status_of_old_version: u16) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -116,6 +116,7 @@ fn serve_one_object(version: &'static str) -> String {
                     (key, content) = (path.trim_start_matches("/bucket/").into(), body);
                     (200, String::new())
                 }
+                ["GET", path] if path.contains("versionId") => (status_of_old_version, content.clone()),
                 ["GET", path] if path.contains('?') => (
                     200,
                     format!(
@@ -140,12 +141,13 @@ fn a_bucket_needs_no_call_to_delete_many_objects_and_must_keep_no_versions() {
     let folder = tempfile::tempdir().unwrap();
     let keys = folder.path().join("keys");
     std::fs::write(&keys, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
-    let check_with = |version| {
-        let (endpoint, credentials_file) = (Some(serve_one_object(version)), Some(keys.clone()));
+    let check_with = |version, status| {
+        let (endpoint, credentials_file) = (Some(serve_one_object(version, status)), Some(keys.clone()));
         check(Blobs { url: "s3://bucket".into(), endpoint, region: None, credentials_file, cache_mib: 64 })
     };
-    check_with("null").expect(0);
-    check_with("1").expect_failure("keeps versions");
+    check_with("null", 200).expect(0);
+    [200, 403].into_iter().for_each(|status| check_with("1", status).expect_failure("keeps versions"));
+    check_with("1", 404).expect(0);
 }
 
 #[test]

@@ -197,6 +197,19 @@ fn restore_every_relay(has_rebooted: bool) -> (Relays, [Home; 2], String) {
     (relays, [alice, bob], group)
 }
 
+fn restore_after(relays: &mut Relays, later: impl FnOnce()) {
+    let backups: Vec<_> = (0..5).map(|node| relays.path(&format!("backup-{node}"))).collect();
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&relays.node(node).data_dir(), &backups[node]));
+    relays.restart(0..5);
+    later();
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&backups[node], &relays.node(node).data_dir()));
+    (0..5).for_each(|node| relays.forget_memory(node));
+    relays.restart(0..5);
+    relays.wait_until_repaired();
+}
+
 #[test]
 fn a_viewer_that_reads_restored_relays_before_it_is_made_an_editor_supplies_what_they_lost() {
     let mut relays = Relays::start();
@@ -204,23 +217,32 @@ fn a_viewer_that_reads_restored_relays_before_it_is_made_an_editor_supplies_what
     let group = alice.group_with(&[&bob]);
     alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
     [&bob, &viewer].into_iter().for_each(|member| _ = member.board(&group));
-    let backups: Vec<_> = (0..5).map(|node| relays.path(&format!("backup-{node}"))).collect();
-    relays.kill(0..5);
-    (0..5).for_each(|node| copy_folder(&relays.node(node).data_dir(), &backups[node]));
-    relays.restart(0..5);
-    bob.set(&group, "late", "yes");
-    assert_eq!(viewer.board(&group), json!({ "late": "yes" }));
-
-    relays.kill(0..5);
-    (0..5).for_each(|node| copy_folder(&backups[node], &relays.node(node).data_dir()));
-    (0..5).for_each(|node| relays.forget_memory(node));
-    relays.restart(0..5);
-    relays.wait_until_repaired();
+    restore_after(&mut relays, || {
+        bob.set(&group, "late", "yes");
+        assert_eq!(viewer.board(&group), json!({ "late": "yes" }));
+    });
     viewer.board(&group);
     alice.ok(&["group", "role", &group, &viewer.user, "editor"]);
     viewer.board(&group);
     viewer.ok(&["sync"]);
     assert_eq!(alice.board(&group), json!({ "late": "yes" }));
+}
+
+#[test]
+fn sync_gives_restored_relays_the_later_titles() {
+    let mut relays = Relays::start();
+    let [alice, bob] = ["alice", "bob"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    let board = alice.ok(&["board", "create", &group, "--title", "Draft"]);
+    restore_after(&mut relays, || {
+        alice.ok(&["board", "rename", &board, "Final"]);
+        alice.ok(&["board", "list", &group]);
+    });
+    // An edit that still awaits its third receipt counts as saved, so a command can exit before it is sent again.
+    eventually(|| {
+        alice.ok(&["sync"]);
+        bob.ok(&["board", "list", &group]).contains("Final")
+    });
 }
 
 #[test]

@@ -82,6 +82,14 @@ fn an_operator_can_vouch_for_a_disk_that_its_node_has_disowned() {
     relays.kill([0]);
     operator(&relays.node(0).dir, "vouch --config node.toml --shards 0..5000").expect_failure("0..4096");
     operator(&relays.node(0).dir, "vouch --config node.toml --shards 0..4096").expect(0);
+    let taken = std::net::UdpSocket::bind(relays.node(0).config.listen.trunks).unwrap();
+    let mut failing = std::process::Command::new(env!("CARGO_BIN_EXE_tessellate"));
+    let failed = failing.args(["node", "--config"]).arg(relays.node(0).config_path()).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&failed.stderr).contains("cannot listen"),
+        "this start must not use it up"
+    );
+    drop(taken);
     relays.restart([0]);
     relays.wait_until_repaired();
     alice.ok(&["group", "rotate", &group]);

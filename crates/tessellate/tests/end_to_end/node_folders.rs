@@ -6,8 +6,9 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tessellate_node::cluster::Layout;
 
-use crate::harness::{Relays, eventually, operator, status_once_safe, tessellate};
+use crate::harness::{Relays, copy_folder, eventually, operator, status_once_safe, tessellate};
 
 #[test]
 fn a_setting_that_is_changed_and_changed_back_does_not_make_a_disk_old() {
@@ -25,6 +26,25 @@ fn a_setting_that_is_changed_and_changed_back_does_not_make_a_disk_old() {
     // The harness clears only one of the two proofs.
     relays.forget_memory(0);
     relays.cluster.nodes[0].config.listen.trunks = other;
+}
+
+#[test]
+fn a_folder_from_before_a_change_of_address_does_not_pass_for_current() {
+    let mut relays = Relays::start();
+    let (usual, backup) = (relays.node(0).config.listen.trunks, relays.path("backup"));
+    relays.kill([0]);
+    copy_folder(&relays.node(0).data_dir(), &backup);
+    relays.cluster.nodes[0].config.listen.trunks.set_ip("::ffff:127.0.0.1".parse().unwrap());
+    relays.node(0).save().unwrap();
+    relays.restart([0]);
+    status_once_safe(&relays, 0);
+    relays.kill([0]);
+    relays.forget_memory(0);
+    relays.cluster.nodes[0].config.listen.trunks = usual;
+    relays.node(0).save().unwrap();
+    copy_folder(&backup, &relays.node(0).data_dir());
+    relays.restart([0]);
+    assert_eq!(status_once_safe(&relays, 0)["boot"], "unproven");
 }
 
 #[test]
@@ -71,6 +91,19 @@ fn a_node_goes_on_when_its_log_cannot_be_written() {
     });
     kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
     assert_eq!(node.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_check_refuses_a_data_folder_that_cannot_be_made() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut node = Layout::local(1).unwrap().create(folder.path()).unwrap().nodes.remove(0);
+    for (data, is_usable) in [("new/data", true), ("node.toml/data", false)] {
+        node.config.disk.data = data.into();
+        node.save().unwrap();
+        let checked =
+            tessellate().args(["node", "--check", "--config"]).arg(node.config_path()).output().unwrap();
+        assert_eq!(checked.status.success(), is_usable, "{checked:?}");
+    }
 }
 
 #[test]

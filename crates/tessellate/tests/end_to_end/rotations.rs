@@ -16,13 +16,17 @@ pub fn rotate(relays: &Relays, name: &str) {
         fs::copy(dir.join(format!("nodes/{name}-0/operator.keys")), sibling.dir.join("operator.keys"))
             .unwrap();
     }
-    pass(dir, operator(dir, &format!("propose-key {}", seat(name))).expect(0));
+    pass(relays, operator(dir, &format!("propose-key {}", seat(name))).expect(0));
 }
 
-fn pass(dir: &Path, proposal: String) {
+fn pass(relays: &Relays, proposal: String) {
+    let dir = &relays.cluster.dir;
     fs::write(dir.join("proposal.toml"), proposal).unwrap();
     for endorser in &REGIONS[..3] {
-        operator(dir, &format!("endorse {} proposal.toml", seat(endorser))).expect(0);
+        let is_up =
+            relays.cluster.nodes.iter().any(|node| node.name.starts_with(endorser) && node.report().is_ok());
+        let check = if is_up { "" } else { " --unchecked" };
+        operator(dir, &format!("endorse {}{check} proposal.toml", seat(endorser))).expect(0);
     }
     operator(dir, "amend --federation federation.toml proposal.toml").expect(0);
 }
@@ -99,7 +103,7 @@ fn propose_oslo(dir: &Path) -> String {
 #[test]
 fn a_replaced_relays_node_fails_even_if_the_newcomer_has_none_of_its_number() {
     let mut relays = Relays::start_with(2, |_| {});
-    pass(&relays.cluster.dir, propose_oslo(&relays.cluster.dir));
+    pass(&relays, propose_oslo(&relays.cluster.dir));
     assert_eq!(relays.exit_code(9), Some(1));
 }
 
@@ -107,7 +111,7 @@ fn a_replaced_relays_node_fails_even_if_the_newcomer_has_none_of_its_number() {
 fn a_device_knows_a_new_operator_by_its_own_name() {
     let relays = Relays::start();
     let alice = relays.user("alice");
-    pass(&relays.cluster.dir, propose_oslo(&relays.cluster.dir));
+    pass(&relays, propose_oslo(&relays.cluster.dir));
     eventually(|| {
         alice.ok(&["sync"]);
         !alice.run(&["sync", "--relay", "oslo"]).stderr.contains("no relay is called")
@@ -143,8 +147,31 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
         operator(&relays.cluster.dir, &line)
     };
     add("old.toml", "--ask nodes/tokyo-0/node.toml").expect_failure("newer keys");
+    add("old.toml", "--gateway-only").expect_failure("newer key");
     add("old.toml", "--unchecked").expect(0);
     add("federation.toml", "--unchecked").expect(0);
+}
+
+#[test]
+fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
+    for is_running in [true, false] {
+        let mut relays = Relays::start();
+        detach(&mut relays, 0..1);
+        relays.restart([0]);
+        let dir = relays.cluster.dir.clone();
+        let run = |line: &str| operator(&dir, line).expect(0);
+        run("keygen --add --keys nodes/tokyo-0/operator.keys");
+        fs::write(dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo")))).unwrap();
+        REGIONS[..3].iter().for_each(|name| _ = run(&format!("endorse {} proposal.toml", seat(name))));
+        run(&format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address()));
+        relays.wait_until(|report| report.edition.map_versions[2] == 2);
+        relays.kill((!is_running).then_some(2));
+        run("amend --federation old.toml proposal.toml");
+        relays.wait_until(|report| report.edition.generation == 1);
+        relays.restart((!is_running).then_some(2));
+        relays
+            .wait_until(|it| it.edition.generation == 1 && it.edition.map_versions[2] == 2 && it.is_voting());
+    }
 }
 
 #[test]
@@ -199,4 +226,32 @@ fn a_gateway_whose_siblings_are_gone_learns_of_a_rotation_from_other_relays() {
     rotate(&relays, "tokyo");
     relays.restart([gateway]);
     eventually(|| relays.node(gateway).report().is_ok_and(|report| report.edition.generation == 1));
+}
+
+/// Washington shows one new key to two operators and another to the other two. Its own node tells of neither.
+#[test]
+fn one_lying_operator_cannot_fork_the_keys() {
+    let mut relays = Relays::start();
+    let dir = relays.cluster.dir.clone();
+    for proposal in ["first.toml", "second.toml"] {
+        operator(&dir, "keygen --add --keys nodes/washington-0/operator.keys").expect(0);
+        fs::write(dir.join(proposal), operator(&dir, &format!("propose-key {}", seat(REGIONS[0]))).expect(0))
+            .unwrap();
+    }
+    let endorse =
+        |who: usize, words: &str| operator(&dir, &format!("endorse {} {words}", seat(REGIONS[who])));
+    for (who, proposal) in [(1, "first.toml"), (3, "second.toml"), (2, "first.toml")] {
+        endorse(who, proposal).expect(0);
+    }
+    relays.kill([1, 2]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| endorse(1, "first.toml").expect_failure("none of your nodes answers"));
+        endorse(4, "second.toml").expect_failure("do not answer");
+    });
+    relays.restart([1, 2]);
+    endorse(4, "second.toml").expect_failure("only one may pass");
+    fs::remove_file(relays.node(3).dir.join("operator.keys.signed")).unwrap();
+    endorse(3, "first.toml").expect_failure("your nodes know of another");
+    endorse(4, "first.toml").expect(0);
+    operator(&dir, "amend --federation federation.toml first.toml").expect(0);
 }

@@ -23,7 +23,10 @@ pub use paxos::{
     Accept, Assent, Assented, Ballot, Certificate, Choice, Claim, Incarnation, Incarnations, PastVote,
     Prepare, Promise, Promised, Proposal, Reached, RoundMark, Vote, Voted,
 };
-pub use peer::{AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Report, Subject};
+pub use peer::{
+    AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Footing, OnceWhole, Past, Report,
+    Subject,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Records;

@@ -121,6 +121,45 @@ pub enum EpochPeerMessage {
     },
     /// The sender has sent this proposal's value again and again, last just before this, and has got no assent.
     SharedInVain(Accept),
+    /// To the other nodes of the same relay, from an owner whose recovery has stalled.
+    AskPast,
+    Past(Box<Past>),
+    /// Follows a `Report` of nothing: what is left on all the disks of the sender's relay.
+    Gathered {
+        footing: Footing,
+        report: Box<Report>,
+    },
+}
+
+/// What one disk knows of its node's part in the relay's votes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    pub map_version: u64,
+    pub life: Incarnation,
+    /// The latest life whose votes the disk is known to lack.
+    pub forgotten: Incarnation,
+    pub whole: Vec<OnceWhole>,
+    /// The shards that it keeps for their owners.
+    pub kept: Shards,
+}
+
+/// The disk had all of its relay's votes for these shards in that life, and has not erased them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OnceWhole {
+    pub shards: Shards,
+    pub life: Incarnation,
+    /// It is the operator who says so.
+    pub is_vouched: bool,
+}
+
+/// How sure a relay is that it reports all its votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    Intact,
+    Vouched,
+    /// One of its disks was whole once, and no later one is known to be missing.
+    Traced,
+    Lost,
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -87,6 +87,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.lists.ask_others(&mut self.core.context, group);
     }
 
+    /// Whether the device has given or read titles of further boards. It does not follow the list for that.
+    pub fn holds_titles(&self, group: GroupId) -> bool {
+        touched_boards(&self.core.context.rows, group).contains(&group.index())
+    }
+
     /// Call it after [`Device::boards`], which may find boards that need a closer look.
     pub fn is_list_synced(&self, group: GroupId) -> bool {
         self.is_index_synced(group)

@@ -169,10 +169,7 @@ impl<H: Host> Group<'_, H> {
                 let epochs: Vec<Epoch> =
                     epochs.into_iter().take(MAX_CARRIED_EPOCHS as usize).map(bare).collect();
                 let Some(number) = epochs.first().map(Epoch::number) else { return Ok(()) };
-                self.handle_epochs(self.host.id(), epochs, number);
-                if number > self.slot() {
-                    self.probe();
-                }
+                self.handle_carried(epochs, number);
                 self.seat(caller, None)?;
                 self.reply(session, EpochReply::Newest(self.audience.announced.saturating_sub(1)));
             }

@@ -9,9 +9,10 @@ use tessellate_storage::{Listed, Store};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::{Shard, Time, Topic};
 
+use super::downloads::Reader;
 use super::job::{Found, Work};
 use super::objects::{self, name_of};
-use super::timers::{INVENTORY_EVERY, RETRY, STRAY_AFTER};
+use super::timers::{LONGEST_REST, RETRY, SAMPLE_EVERY, SHORTEST_REST, STRAY_AFTER};
 use crate::owner::Shared;
 
 /// A shard, a topic or an object counts as one.
@@ -21,11 +22,16 @@ const TOPICS_PER_SCAN: usize = 32;
 const MOST_WAITING: usize = 4096;
 /// More are left to the next round.
 const MOST_STRAYS: usize = 65_536;
+/// It rests so many times as long as a round has taken.
+const REST_PER_WORK: u32 = 10;
 
 #[derive(Default)]
 pub struct Inventory {
     round: u64,
     due: Time,
+    /// `None` while it rests.
+    began_at: Option<Time>,
+    sampled_at: Time,
     is_listing: bool,
     has_all_rows: bool,
     /// All rows have been compared since it last started over.
@@ -102,6 +108,7 @@ impl<S: Store> Shared<S> {
             && !inventory.is_listing
             && self.bucket.uploads.len() < MOST_WAITING
         {
+            let began_at = *inventory.began_at.get_or_insert(now);
             let (round, shard) = (inventory.round, Shard(inventory.shard));
             let is_compared = !inventory.retried.is_empty() && !inventory.retried.contains(&shard.0);
             let listing = match &inventory.shards {
@@ -110,7 +117,9 @@ impl<S: Store> Shared<S> {
                     (inventory.shards, inventory.shard) = (None, 0);
                     inventory.retried = std::mem::take(&mut inventory.failed);
                     if inventory.retried.is_empty() {
-                        (inventory.due, inventory.has_ended) = (now + INVENTORY_EVERY, true);
+                        inventory.due =
+                            now + ((now - began_at) * REST_PER_WORK).clamp(SHORTEST_REST, LONGEST_REST);
+                        (inventory.began_at, inventory.sampled_at, inventory.has_ended) = (None, now, true);
                         self.bucket.status.inventories += 1;
                     }
                     return;
@@ -128,6 +137,18 @@ impl<S: Store> Shared<S> {
             };
             inventory.is_listing = true;
             self.ask_bucket(listing);
+        }
+    }
+
+    pub(super) fn check_one_object(&mut self) {
+        let (now, inventory) = (self.cx.now(), &mut self.bucket.inventory);
+        if inventory.has_ended && inventory.began_at.is_none() && now - inventory.sampled_at >= SAMPLE_EVERY {
+            inventory.sampled_at = now;
+            let shard = Shard(self.cx.random() as u16 % SHARDS);
+            let sample = objects::any_from(&self.store, shard, self.cx.random() as usize);
+            if let Some((topic, object)) = sample.filter(|(topic, _)| self.cx.owns(topic.shard())) {
+                self.download(topic, object, Reader::Check);
+            }
         }
     }
 

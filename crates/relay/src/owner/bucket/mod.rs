@@ -135,6 +135,7 @@ impl<S: Store> Owner<S> {
             self.shared.bucket.failing.retain(|call| *call == Call::List);
         }
         self.shared.take_inventory();
+        self.shared.check_one_object();
         if has_all_rows && self.has_all_records() {
             self.shared.delete_strays();
         }

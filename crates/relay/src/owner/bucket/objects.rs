@@ -10,6 +10,10 @@ use tessellate_wire::{Shard, Topic};
 
 use crate::rows::{Table, parse};
 
+const SAMPLED_ROWS: usize = 32;
+/// What follows the topic in a row's id.
+const PLACE_BYTES: usize = 1 + 2 * size_of::<u64>();
+
 /// Whether the store needs a bucket.
 pub fn are_any(store: &impl Store) -> bool {
     !Table::Objects.scan_from(store, &[], 1).is_empty()
@@ -32,6 +36,14 @@ pub fn after(store: &impl Store, topic: &Topic, log: LogId, position: u64, limit
 
 pub fn holding(store: &impl Store, topic: &Topic, log: LogId, position: u64) -> Option<Object> {
     after(store, topic, log, position, 1).pop().filter(|object| object.after.position <= position)
+}
+
+/// One of the next few objects from this shard on, or else of the very first.
+pub(super) fn any_from(store: &impl Store, shard: Shard, choice: usize) -> Option<(Topic, Object)> {
+    let scan = |from: Vec<u8>| Table::Objects.scan_from(store, &from, SAMPLED_ROWS);
+    let rows = [shard.first_key(), Vec::new()].into_iter().map(scan).find(|rows| !rows.is_empty())?;
+    let (key, row) = &rows[choice % rows.len()];
+    Some((Topic::from_key(&key[1..key.len() - PLACE_BYTES])?, parse(row)))
 }
 
 pub(super) fn all(store: &impl Store, topic: &Topic) -> Vec<Object> {

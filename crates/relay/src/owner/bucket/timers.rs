@@ -18,7 +18,10 @@ pub const PEER_SUPPLIES_WITHIN: Duration = Duration::from_secs(3);
 pub const SEARCH_AGAIN: Duration = Duration::from_secs(10);
 /// After a new map, no keeper has offered a shard: its blobs are copied from other relays.
 pub const KEEPER_CALLS_WITHIN: Duration = Duration::from_secs(10);
-/// The bucket's objects are compared with the rows again.
-pub const INVENTORY_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// The bucket's objects are compared with the rows again, at the earliest and at the latest.
+pub const SHORTEST_REST: Duration = Duration::from_secs(300);
+pub const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
+/// In between, one object is read. If it is lost, they are compared at once.
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(60);
 /// An object that no row names may be deleted. A younger one may be from an owner that this node has not heard of.
 pub const STRAY_AFTER: Duration = Duration::from_secs(3600);

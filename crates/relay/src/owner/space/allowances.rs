@@ -16,7 +16,7 @@ use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
 use crate::epochs::Caller;
 use crate::owner::Shared;
 use crate::owner::timers::{LONGEST_DEBT, MONTH};
-use crate::rows::Table;
+use crate::rows::{Table, parse};
 
 /// In an inbox with fewer records, senders are not told apart.
 const SMALL_INBOX_RECORDS: u64 = 1_000;
@@ -29,6 +29,9 @@ const HANDED_IN_BYTES_PER_MONTH: u64 = 2 << 20;
 const KEYS_RECORDS_PER_MONTH: u64 = 200_000;
 /// Most users write a little every few seconds, and looking one up again costs more than storing the edit.
 const KEPT_FOR_SWEEPS: u8 = 4;
+/// Before an account's key: the nanoseconds of its allowance that were spent while the node had no agreed date.
+const UNDATED: [u8; 32] = [0; 32];
+const DATED_PER_SWEEP: usize = 1024;
 
 /// Users who have written lately.
 #[derive(Default)]
@@ -99,6 +102,7 @@ impl Allowances {
     }
 
     pub fn settle(&mut self, shared: &mut Shared<impl Store>) {
+        date_debts(shared);
         for (user, writing) in std::mem::take(&mut self.0) {
             if writing.uncounted_bytes >= NEGLIGIBLE_BYTES {
                 spend(shared, user, Account::Bytes, writing.uncounted_bytes);
@@ -213,22 +217,50 @@ fn refusal(shared: &Shared<impl Store>, quota: &str) -> Refusal {
 }
 
 fn is_spent(shared: &Shared<impl Store>, user: Payer, account: Account) -> bool {
-    let budget = budget(shared, &account.key(user));
+    let (key, now) = (account.key(user), calendar_time(shared.cx.clock.unix_s));
+    let mut budget = budget(shared, &key);
+    if !shared.are_debts_dated {
+        budget.spend_time(now, undated_ns(shared, &key));
+    }
     // The allowance has refilled a little since it ran out, but that must be enough for one more.
     let one = MONTH.div_f64(limit(shared, account) as f64);
-    !budget.wait(calendar_time(shared.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
+    !budget.wait(now, MONTH.saturating_sub(one)).is_zero()
 }
 
 fn spend(shared: &mut Shared<impl Store>, user: Payer, account: Account, amount: u64) {
     let key = account.key(user);
-    let mut budget = budget(shared, &key);
-    // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored. But an admission is for
-    // good, so it always counts, and a wrong date at worst sends newcomers to other nodes.
-    let own_unix_s = if matches!(account, Account::NewUsers(_)) { shared.cx.clock.unix_s } else { 0 };
-    let now = calendar_time(shared.cx.calendar.agreed_unix_s().unwrap_or(own_unix_s));
     let share = (amount as f64 / limit(shared, account) as f64).min(2.0);
-    budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
-    Table::Allowances.put(&mut shared.store, &key, &budget);
+    spend_time(shared, &key, MONTH.mul_f64(share).as_nanos() as u64);
+}
+
+/// Until the date is agreed the debt is kept apart, so that no wrong date is stored.
+fn spend_time(shared: &mut Shared<impl Store>, key: &[u8], cost_ns: u64) {
+    let Some(unix_s) = shared.cx.calendar.agreed_unix_s() else {
+        shared.are_debts_dated = false;
+        let debt_ns = undated_ns(shared, key).saturating_add(cost_ns);
+        return Table::Allowances.put(&mut shared.store, &[&UNDATED, key].concat(), &debt_ns);
+    };
+    let mut budget = budget(shared, key);
+    budget.spend_time(calendar_time(unix_s), cost_ns);
+    Table::Allowances.put(&mut shared.store, key, &budget);
+}
+
+fn undated_ns(shared: &Shared<impl Store>, key: &[u8]) -> u64 {
+    Table::Allowances.get(&shared.store, &[&UNDATED, key].concat()).unwrap_or(0)
+}
+
+fn date_debts(shared: &mut Shared<impl Store>) {
+    if shared.are_debts_dated || shared.cx.calendar.agreed_unix_s().is_none() {
+        return;
+    }
+    let first = Table::Allowances.key(&UNDATED);
+    let end = [&first[..], &[u8::MAX; 33]].concat();
+    let rows = shared.store.scan(&first[..]..&end[..], DATED_PER_SWEEP);
+    shared.are_debts_dated = rows.len() < DATED_PER_SWEEP;
+    for (row_key, row) in rows {
+        shared.store.delete(&row_key);
+        spend_time(shared, &row_key[first.len()..], parse(&row));
+    }
 }
 
 fn limit(shared: &Shared<impl Store>, account: Account) -> u64 {

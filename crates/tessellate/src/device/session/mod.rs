@@ -3,6 +3,7 @@
 mod home;
 mod listed;
 mod notices;
+mod titles;
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -185,6 +186,7 @@ impl Session {
     /// Other commands do not wait for earlier attachments, which may be large or over a quota.
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await.map_err(as_unconfirmed)?;
+        self.sync_titles().await?;
         for info in self.client.groups()? {
             let awaiting = self.client.group(info.group).boards_awaiting_history()?;
             for id in awaiting.into_iter().filter(|_| info.status == Status::Member) {
