@@ -6,8 +6,10 @@
 
 **Cause.** Yjs deleted redundant format marks after the update, in a local transaction.
 
-**Fix.** The same as for [an undone restore](undone-restore-loses-formats.md). A copy that is loaded into a typed root before the provider exists is still tidied by Yjs, and that deletion still counts as an edit.
+**Fix.** The same as for [an undone restore](undone-restore-loses-formats.md). A copy that is loaded into a typed root before the provider exists is still tidied by Yjs.
+So if a viewer's catch-up adds only deletions, the host sends the page a copy of the board, and `tidying.ts` finds out whether they are marks whose loss alters no letter's formats. Those are no edit.
+Ignoring every deleted mark would have been simpler, but taking a format off deletes nothing else either.
 
-**Test.** "neither a cached copy nor a restore makes Yjs delete formats" in `web/tests/documents.test.ts`.
+**Test.** "neither a cached copy nor a restore makes Yjs delete formats" and "a viewer may load a cached copy before it has a provider" in `web/tests/documents.test.ts`.
 
-**Cost.** None.
+**Cost.** Such a viewer's page builds the board once more at each catch-up.

@@ -45,7 +45,7 @@ function boldTwice(): number[] {
   return [...Y.mergeUpdates([one, other].map((doc) => Y.encodeStateAsUpdate(doc)))];
 }
 
-test('a viewer may load a cached copy before it has a provider', { todo: 'a known issue' }, async () => {
+test('a viewer may load a cached copy before it has a provider', async () => {
   const [[ada, bo], cached] = [await pair(world, root, 'viewer'), boldTwice()];
   await ada.page.evaluate((cached) => lib.Y.applyUpdate(provider.doc, Uint8Array.from(cached)), cached);
   await becomes(bo.page, () => provider.doc.getText().toJSON(), 'draft plan');
@@ -56,6 +56,18 @@ test('a viewer may load a cached copy before it has a provider', { todo: 'a know
     lib.open(provider.board.id, doc);
   }, cached);
   await assert.doesNotReject(bo.page.evaluate(() => provider.whenSaved()));
+  // Taking a format off also deletes nothing but marks.
+  await bo.page.evaluate((cached) => {
+    const doc = new lib.Y.Doc();
+    lib.Y.applyUpdate(doc, Uint8Array.from(cached));
+    doc.getText().format(0, 5, { bold: null });
+    if (doc.store.clients.has(doc.clientID)) throw new Error('it has inserted something');
+    lib.open(provider.board.id, doc);
+  }, cached);
+  await assert.rejects(
+    bo.page.evaluate(() => provider.whenSaved()),
+    /refused/,
+  );
 });
 
 test('neither a cached copy nor a restore makes Yjs delete formats', async () => {

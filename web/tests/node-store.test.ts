@@ -261,6 +261,66 @@ test('a removed backup finds out that its original has saved an edit', async () 
   assert.deepEqual(await run('backup', asking), ['saved']);
 });
 
+test('a backup that is copied over a later state of its folder opens as it was', async () => {
+  const addBoard = () =>
+    output(`
+      const client = await open('restored');
+      await client.createBoard();
+      console.log(client.boards.length);
+      await client.close();`);
+  await offline(async () => {
+    await addBoard();
+    cpSync(join(root, 'restored'), join(root, 'kept'), { recursive: true });
+    for (let runs = 0; runs < 3; runs++) await addBoard();
+    cpSync(join(root, 'kept'), join(root, 'restored'), { recursive: true });
+    assert.equal(await tryOpen('restored'), 'opened');
+    assert.deepEqual([await addBoard(), await addBoard()], [['2'], ['3']]);
+  });
+});
+
+test('a store goes on, and opens again, on a disk that has no room for its compactions', async (context) => {
+  const onSmallDisk = (...command: string[]) =>
+    run(
+      'unshare',
+      [
+        '-Urm',
+        'sh',
+        '-c',
+        'mkdir -p small && mount -t tmpfs -o size=40m none small && "$@"',
+        'sh',
+        ...command,
+      ],
+      root,
+    );
+  if (!(await onSmallDisk('true').catch(() => false))) return context.skip('it cannot mount a small disk');
+  const script = `
+    import { randomBytes } from 'node:crypto';
+    import { statfsSync, writeFileSync } from 'node:fs';
+    import { setTimeout as sleep } from 'node:timers/promises';
+    const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
+    const free = () => statfsSync('small').bavail * statfsSync('small').bsize;
+    const filled = async () => { while (free() > 0) await sleep(10) };
+    // Each start makes a table of the last one's log, and the fourth table starts a compaction.
+    for (let start = 0; start < 4; start++) {
+      const store = await LevelDb.claim('small/device');
+      await store.commit(Array.from({ length: 30 }, (_, row) => [Uint8Array.of(row, start), randomBytes(100_000)]));
+      await store.close();
+    }
+    writeFileSync('small/other', Buffer.alloc(free() - 9_000_000));
+    for (let start = 0; start < 3; start++) {
+      const store = await LevelDb.claim('small/device');
+      for (let row = 0; row < 3; row++) {
+        await filled();
+        await store.commit([[Uint8Array.of(100 + row, start), randomBytes(10_000)]]);
+      }
+      console.log((await store.readRows([[Uint8Array.of(0), Uint8Array.of(255)]])).length);
+      await filled();
+      await store.close();
+    }`;
+  const { stdout } = await onSmallDisk(process.execPath, '--input-type=module', '--eval', script);
+  assert.equal(stdout, '123\n126\n129\n');
+});
+
 test('signToken reads the key file as TOML, comments and all', async (context) => {
   context.mock.method(Date, 'now', () => 1e12);
   const [key, other] = ['11'.repeat(32), '22'.repeat(32)];

@@ -105,15 +105,12 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   await second.waitForFunction(() => map.size >= 50, 0, { polling: 5 });
   const thaw = await freeze(ada.page);
   const frozenAt = Date.now();
-  const isHeld = await isStoreHeld(second);
-  // If that does not free the store, something else holds it.
-  if (isHeld) await thaw();
   await writing[1];
   context.diagnostic(`saved ${Date.now() - frozenAt} ms after the freeze`);
   assert.equal(await hostsIn(second), 1);
   await second.evaluate(() => provider.board.rotateKeys());
 
-  if (!isHeld) await thaw();
+  await thaw();
   await writing[0];
   await ada.page.evaluate(() => provider.board.rename('Thawed'));
   await eventually(async () => assert.equal(await hostsIn(ada.page), 0));
@@ -123,8 +120,6 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   const third = await resume(await openTab(ada), board);
   await save(third, 'after', 'a restart');
   await becomes(bo.page, () => map.size, 2 * edits + 1);
-  if (isHeld) context.todo('a known issue: a worker that is frozen unwarned inside a write holds the store');
-  assert.ok(!isHeld, 'the second tab could save only after the thaw');
 });
 
 test('a tab takes over, and starts again after each freeze, without the app’s server', async () => {
@@ -157,23 +152,25 @@ test('a page that may not run a worker from memory still takes over without the 
   await save(second, 'started', 'again');
 });
 
-test('a tab that is frozen in the middle of a write holds up no other', async () => {
-  const { ada, bo, second } = await twoTabsAndAPeer();
-  await ada.page.workers()[0]?.evaluate(async () => {
-    const request = indexedDB.open('tessellate');
-    await new Promise((resolve) => (request.onsuccess = resolve));
-    const hosts = request.result.transaction(['hosts', 'rows'], 'readwrite').objectStore('hosts');
-    await new Promise((resolve) => (hosts.count().onsuccess = resolve));
-    void (async () => {
-      for (;;) await new Promise((resolve) => (hosts.count().onsuccess = resolve));
-    })();
+for (const isWarned of [true, false]) {
+  test(`a tab that is frozen in the middle of a write holds up no other, ${isWarned ? 'with' : 'without'} a warning`, async () => {
+    const { ada, bo, second } = await twoTabsAndAPeer();
+    await ada.page.workers()[0]?.evaluate(async () => {
+      const request = indexedDB.open('tessellate');
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const hosts = request.result.transaction(['hosts', 'rows'], 'readwrite').objectStore('hosts');
+      await new Promise((resolve) => (hosts.count().onsuccess = resolve));
+      void (async () => {
+        for (;;) await new Promise((resolve) => (hosts.count().onsuccess = resolve));
+      })();
+    });
+    const thaw = await freeze(ada.page, { isWarned });
+    await second.evaluate(() => void map.set('second', 'tab'));
+    await shows(bo.page, { second: 'tab' });
+    await thaw();
+    await save(ada.page, 'first', 'tab');
   });
-  const thaw = await freeze(ada.page, { isWarned: true });
-  await second.evaluate(() => void map.set('second', 'tab'));
-  await shows(bo.page, { second: 'tab' });
-  await thaw();
-  await save(ada.page, 'first', 'tab');
-});
+}
 
 test('calls that are in flight when another tab takes over take effect once, and resolve', async () => {
   const { ada, bo, second } = await twoTabsAndAPeer();
@@ -353,17 +350,4 @@ async function freeze(page: Page, { isWarned = false } = {}): Promise<() => Prom
     await session.send('Page.setWebLifecycleState', { state: 'active' });
     await session.send('Emulation.setFocusEmulationEnabled', { enabled: true });
   };
-}
-
-/** Whether a transaction keeps every other out of the store for ten seconds. */
-function isStoreHeld(page: Page): Promise<boolean> {
-  return page.evaluate(async () => {
-    const request = indexedDB.open('tessellate');
-    await new Promise((resolve) => (request.onsuccess = resolve));
-    return new Promise<boolean>((resolve) => {
-      setTimeout(() => resolve(true), 10_000);
-      request.result.transaction('hosts').objectStore('hosts').count().onsuccess = () => resolve(false);
-      request.result.close();
-    });
-  });
 }

@@ -12,6 +12,7 @@ import { HalfPairs } from './half-pairs.js';
 import { OwnEdits } from './own-edits.js';
 import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
 import type { Tab } from './tab.js';
+import { onlyTidies } from './tidying.js';
 import { hasChanged } from './transactions.js';
 import type { BoardId, SaveState } from './types.js';
 
@@ -243,7 +244,7 @@ export class Courier {
     if (message.type === 'compare') void this.tellIfUnsent(message.view);
     if (message.type === 'opened') {
       this.hostStateVector = message.stateVector;
-      this.catchUp();
+      this.catchUp(message.copy);
     }
     try {
       if (message.type === 'opened' || message.type === 'progress' || message.type === 'updates')
@@ -267,11 +268,17 @@ export class Courier {
     this.recipient.handleChange();
   }
 
-  private catchUp(): void {
+  private catchUp(board?: Uint8Array): void {
     const { view, hostStateVector } = this;
     const contents = view && hostStateVector && this.encode(hostStateVector);
     if (!contents) return;
-    this.tab.send({ type: 'catch-up', view, ...contents, sequence: ++this.sequence });
+    this.tab.send({
+      type: 'catch-up',
+      view,
+      ...contents,
+      onlyTidies: board && onlyTidies(contents.update, board),
+      sequence: ++this.sequence,
+    });
     if (this.hasUnsent) this.lastOwn = this.sequence;
     this.hasUnsent = false;
     this.adoptEncoding(contents.update);

@@ -65,6 +65,7 @@ export interface Failure {
 }
 
 export function failureOf(error: unknown): Failure {
+  if (isFull(error)) return { reason: messageOf(error), code: 'store-failed' };
   // The core's errors have the name and not the class.
   const hasCode = error instanceof Error && error.name === 'TessellateError';
   return { reason: messageOf(error), code: hasCode ? (error as { code?: ErrorCode }).code : undefined };
@@ -72,6 +73,10 @@ export function failureOf(error: unknown): Failure {
 
 export function errorOf({ reason, code }: Failure): Error {
   return code ? new TessellateError(code, reason) : new Error(reason);
+}
+
+export function isFull(error: unknown): error is DOMException {
+  return error instanceof DOMException && error.name === 'QuotaExceededError';
 }
 
 export function messageOf(error: unknown): string {

@@ -2,7 +2,7 @@
 
 import { type DBSchema, type IDBPDatabase, deleteDB, openDB } from 'idb';
 
-import { TessellateError } from './errors.js';
+import { TessellateError, isFull } from './errors.js';
 import { takeLock } from './locks.js';
 import type { Location } from './platform/index.js';
 import { OTHER_RELEASE, type Term, names } from './protocol.js';
@@ -160,10 +160,6 @@ export async function heldLocks(): Promise<string[]> {
 
 export async function tabLocks(device: string): Promise<string[]> {
   return (await heldLocks()).filter((name) => name.startsWith(names.tab(device, '')));
-}
-
-export function isFull(error: unknown): error is DOMException {
-  return error instanceof DOMException && error.name === 'QuotaExceededError';
 }
 
 export function ignoreIfFull(error: unknown): void {

@@ -101,7 +101,7 @@ export type FromView = { view: string } &
     // `isApplied` says that the app applied an update, which is how refused edits are made again.
     | { type: 'edit'; update: Uint8Array; isApplied: boolean; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
-    | ({ type: 'catch-up'; sequence: number } & Contents)
+    | ({ type: 'catch-up'; sequence: number; onlyTidies?: boolean } & Contents)
     /** Whether the document holds edits that will come only with the next catch-up. */
     | { type: 'unsent'; hasUnsent: boolean }
     /** Whether it holds edits that no catch-up can carry. */
@@ -111,9 +111,9 @@ export type FromView = { view: string } &
   );
 
 export type ToView = { view: string } &
-  /** The page answers with a catch-up. It comes again whenever the host needs one. */
+  /** The page answers with a catch-up. It comes again whenever the host needs one. Given a `copy`, it says `onlyTidies`. */
   (
-    | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState }
+    | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState; copy?: Uint8Array }
     | { type: 'updates'; updates: Uint8Array[] }
     | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
     | { type: 'presence'; user: UserId; updates: Uint8Array[] }

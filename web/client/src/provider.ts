@@ -78,6 +78,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private toldSaveState: SaveState = 'saving';
   private isDestroyed = false;
   private hasLoaded = false;
+  /** The device had some of the board, and the document has got that. */
+  private hasCopy = false;
   private epoch: number | undefined;
 
   constructor(
@@ -279,6 +281,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   };
 
   private receive(message: ToView, before: ViewState | undefined): void {
+    if (message.type === 'opened') this.hasCopy ||= message.stateVector.length > 1;
     if (
       message.type === 'opened' ||
       (message.type === 'progress' && message.state.synced && !before?.synced)
@@ -352,6 +355,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.toldSaveState !== toldSaveState) this.emit('save-state', [this.toldSaveState]);
     if (this.caughtUp !== caughtUp) this.emit('caught-up', [this.caughtUp]);
     if (this.claimed !== claimed) this.emit('claimed', [this.claimed]);
+    // Yjs takes a subdocument for loaded once it is synced, which it cannot be now.
+    if (this.outer && this.hasCopy && link !== 'online' && !this.doc.isLoaded)
+      this.doc.emit('load', [this.doc]);
     if (this.synced !== synced) {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);

@@ -26,8 +26,8 @@ export const platform: Platform = {
       return takeLock(names.host(device), { steal: true }, lose);
     });
     waiting.abort();
-    answerProbes(device, tenure.signal);
     // A worker can be frozen in the middle of a transaction, which would keep the next host out of the store.
+    answerProbes(device, tenure.signal, lose);
     if (typeof document !== 'undefined') document.addEventListener('freeze', lose, { signal: tenure.signal });
     return release;
   },

@@ -1,6 +1,6 @@
 // Batches the device's writes. Only the host writes, one transaction at a time.
 
-import { isFull } from '../indexed-db-schema.js';
+import { isFull } from '../errors.js';
 import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
 import { type KeyRange, Rows, type Write } from './core.js';

@@ -2,7 +2,7 @@
 
 import { deleteDB, unwrap } from 'idb';
 
-import { TessellateError, storageCleared } from '../errors.js';
+import { TessellateError, isFull, storageCleared } from '../errors.js';
 import {
   COMMITS,
   CURRENT,
@@ -13,7 +13,6 @@ import {
   empty,
   findDatabases,
   ignoreIfFull,
-  isFull,
   tabLocks,
 } from '../indexed-db-schema.js';
 import { takeLock, takeLockOnceFree } from '../locks.js';

@@ -1,5 +1,6 @@
 // The device's store in Node.js.
 
+import { randomBytes } from 'node:crypto';
 import { constants, existsSync, writeSync } from 'node:fs';
 import {
   type FileHandle,
@@ -10,6 +11,7 @@ import {
   rm,
   stat,
   statfs,
+  writeFile,
 } from 'node:fs/promises';
 import { join } from 'node:path';
 
@@ -19,6 +21,7 @@ import { TessellateError, messageOf, storageCleared } from '../errors.js';
 import type { KeyRange, Write } from './core.js';
 import { type Database, type LateEdit, notShredded } from './disk.js';
 import { overlap, rangeOf } from './keys.js';
+import { strayLogs, unfinishedTables } from './level-db-files.js';
 import { Turns } from './turns.js';
 
 type Level = ClassicLevel<Uint8Array, Uint8Array>;
@@ -37,6 +40,8 @@ const LAST_COMMIT = 'last-commit';
 const SPARE_BYTES = 8 << 20;
 /** The least that LevelDB allows. It maps each open table into memory. */
 const OPEN_FILES = 74;
+/** Room that is kept for opening the gate on a full disk. */
+const BALLAST_BYTES = 64 << 10;
 
 export class LevelDb implements Database {
   /** Terms are only compared within one process. */
@@ -167,13 +172,26 @@ export class LevelDb implements Database {
       { type: 'del', key: keyOf(COMMIT, last) },
       { type: 'put', key: keyOf(COMMIT, next), value: next },
     );
-    await this.level.batch(operations, { sync: true });
+    await this.level.batch(operations, { sync: true }).catch(async (error: unknown) => {
+      if (!lacksRoom(error)) throw error;
+      await this.reopen();
+      await this.level.batch(operations, { sync: true });
+    });
     // LevelDB's sync stops at the drive's cache there. Node.js flushes all of that, whichever file it is given.
     if (process.platform === 'darwin') await this.lastCommit.sync();
     // It needs no sync of its own: an older number only notices less.
     writeSync(this.lastCommit.fd, next, 0, NUMBER_BYTES, 0);
     // Writes to a deleted file succeed.
     if (!existsSync(this.level.location)) throw storageCleared();
+  }
+
+  /** A compaction that runs out of room keeps what it has taken, and LevelDB refuses every write after it. */
+  private reopen(): Promise<void> {
+    return this.reads.take(async () => {
+      if (this.level.status !== 'open') return;
+      await this.level.close();
+      await openMakingRoom(this.level);
+    });
   }
 }
 
@@ -184,11 +202,35 @@ export class LevelDb implements Database {
 async function openGate(folder: string): Promise<Level> {
   const gate = await open(folder, 'gate').catch(async (error: unknown) => {
     if (isInUse(error)) throw error;
+    await rm(ballastIn(folder), { force: true });
     await ClassicLevel.destroy(join(folder, 'gate'));
     return open(folder, 'gate');
   });
   await rm(join(folder, 'erased'), { recursive: true, force: true });
   return gate;
+}
+
+function ballastIn(folder: string): string {
+  return join(folder, 'gate', 'ballast');
+}
+
+/** LevelDB passes on only the system's words. */
+function lacksRoom(error: unknown): boolean {
+  const { cause = error } = error as Error;
+  return /no space left|quota exceeded|not enough space/i.test(messageOf(cause));
+}
+
+async function remove(folder: string, files: string[]): Promise<void> {
+  for (const file of files) await rm(join(folder, file), { force: true });
+}
+
+/** Only a start that has got the lock fails for lack of room, so nobody else is writing those tables. */
+async function openMakingRoom(level: Level): Promise<void> {
+  await level.open().catch(async (error: unknown) => {
+    if (!lacksRoom(error)) throw error;
+    await remove(level.location, await unfinishedTables(level.location).catch(() => []));
+    await level.open();
+  });
 }
 
 function isInUse(error: unknown): error is TessellateError {
@@ -209,7 +251,12 @@ async function openStore(folder: string): Promise<Level> {
   // LevelDB would start a new database, and delete the tables.
   if (!files.includes('CURRENT') && files.some((file) => /\.(ldb|log)$/.test(file)))
     throw new TessellateError('store-failed', `${location} is damaged: its file CURRENT is missing`);
-  return open(folder, 'store');
+  // If the files cannot be read, LevelDB says why.
+  await remove(location, await strayLogs(location).catch(() => []));
+  const level = await open(folder, 'store');
+  if ((await stat(ballastIn(folder)).catch(() => undefined))?.size !== BALLAST_BYTES)
+    await writeFile(ballastIn(folder), randomBytes(BALLAST_BYTES)).catch(() => undefined);
+  return level;
 }
 
 /**
@@ -237,7 +284,7 @@ async function open(folder: string, name: string): Promise<Level> {
     valueEncoding: 'view',
     maxOpenFiles: OPEN_FILES,
   });
-  await level.open().catch((error: unknown) => {
+  await openMakingRoom(level).catch((error: unknown) => {
     const { cause = error } = error as Error;
     if ((cause as { code?: string }).code === 'LEVEL_LOCKED')
       throw new TessellateError('in-use', `another process or thread has ${folder} open`);

@@ -373,11 +373,11 @@ export class OpenBoard {
     return [...this.views.values()].filter(({ isLive }) => isLive);
   }
 
-  private askToCatchUp(view: View): void {
+  private askToCatchUp(view: View, copy?: Uint8Array): void {
     view.owesCatchUp = true;
     const state = (view.told = this.stateOf(view, this.status()));
     const stateVector = this.driver.core.stateVector(this.id);
-    view.send({ type: 'opened', view: view.id, updates: takeUnsent(view), stateVector, state });
+    view.send({ type: 'opened', view: view.id, updates: takeUnsent(view), stateVector, state, copy });
   }
 
   private reset(view: View): void {
@@ -443,9 +443,23 @@ export class OpenBoard {
     }
   }
 
+  private isViewersDeletion({ update }: Contents): boolean {
+    try {
+      // An update begins with the number of clients that insert anything.
+      return this.status().standing === 'viewer' && this.driver.core.newsIn(this.id, update)?.[0] === 0;
+    } catch (error) {
+      rethrowTrap(error);
+      return false;
+    }
+  }
+
   private take(view: View, edit: Edit): void {
     const isCatchUp = edit.type === 'catch-up';
     view.held = view.holdsCopy = undefined;
+    // Only Yjs can tell whether a viewer's deletions alter any text.
+    const mayOnlyTidy = isCatchUp && !view.isSuspect && !view.holdsForbidden && this.isViewersDeletion(edit);
+    if (mayOnlyTidy && edit.onlyTidies === undefined)
+      return this.askToCatchUp(view, this.driver.core.encodeSince(this.id, Uint8Array.of(0)));
     view.owesCatchUp &&= !isCatchUp;
     view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
@@ -454,8 +468,9 @@ export class OpenBoard {
       if (view.isRefused) this.reset(view);
     } else {
       this.author = view;
+      const update = mayOnlyTidy && edit.onlyTidies ? new Uint8Array(EMPTY_UPDATE_BYTES) : edit.update;
       // The edits that make up a refused view's catch-up have been kept one by one.
-      const verdict = this.submit(edit.update, isCatchUp ? edit : undefined, isCatchUp && view.isRefused);
+      const verdict = this.submit(update, isCatchUp ? edit : undefined, isCatchUp && view.isRefused);
       this.author = undefined;
       if (verdict === 'taken') {
         view.isRefused &&= !isCatchUp;

@@ -1,7 +1,6 @@
 // Loads a store's rows before its device starts.
 
-import { messageOf, wrongKey } from '../errors.js';
-import { isFull } from '../indexed-db-schema.js';
+import { isFull, messageOf, wrongKey } from '../errors.js';
 import { Rows, rethrowTrap } from './core.js';
 import type { Database, Readable } from './disk.js';
 import { EVERY_KEY } from './keys.js';
