@@ -17,3 +17,7 @@ An honest revoker can be turned away while relays hold the thief's revenge and n
 **Tests.** `a_revoked_device_cannot_take_its_revoker_out_of_a_group_where_it_still_has_its_seat`. In `a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group` neither rival wins any more, so it now requires both linked devices to find the group, and all four to lose it.
 
 **Cost.** One hop between relays for each revocation in each group. Of two devices that revoke each other at once, both keep their seats for 20 s, where one used to go at once.
+
+**Later.** A swollen directory no longer helps the thief. A relay that cannot fold it reads it once more, for the confirmed revocations that disown the author, which only a recovery key could void.
+That fourth pass is made only for such a directory. The script above showed the bug with 44 MB of junk, and passed with the fix, but took a minute.
+So the test that stays is `a_confirmed_revocation_of_an_author_is_found_in_a_directory_that_is_too_large_to_fold`.

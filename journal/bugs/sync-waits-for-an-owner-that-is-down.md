@@ -1,6 +1,6 @@
 # A sync waited for an owner that was down
 
-**Fixed,** but a second cause of such waits is open. `board set` took up to 2.5 s while relays restarted one at a time. A model tester traced it with six devices that ran the command in a loop, while each of six nodes was stopped twice for 2 s.
+`board set` took up to 2.5 s while relays restarted one at a time. A model tester traced it with six devices that ran the command in a loop, while each of six nodes was stopped twice for 2 s.
 The median was 0.06 s, and every slow command took 0.74 to 0.79 s. That is `STRAGGLERS_WITHIN`, for which a sync waits for the relays that are in reach and have not answered.
 
 A device knows only which *relays* are in reach. A relay with two nodes stays in reach while a board's owner is down, so each sync of half its boards waited, for as long as the node was away.
@@ -17,7 +17,8 @@ Test: `a_sync_does_not_wait_for_an_owner_that_is_down`.
 ## The longest waits are a removal's
 
 `scripts/mixed-releases` still showed 2.1 s after that fix. In its record, each team's slow commands overlapped a removal or a revocation that began within 0.6 s of the stop and took 2 s. Removals that began a second after a stop took under 0.4 s.
-Relays do not vote for a removal until each peer that they have lately heard has suspended the device, and a node's notice of its stop does not shorten that. A command first waits for its group's changes.
-To skip the wait, one must show that a node which restarts at once serves the removed device nothing. That was not done.
+Relays do not vote for a removal until each peer that they have lately heard has suspended the device, and a node's notice of its stop did not shorten that. A command first waits for its group's changes.
 
-Expected to fail: `a_removal_does_not_wait_for_an_owner_that_has_just_stopped`.
+Now it does, until that node next sends anything about epochs. A node that starts asks its peers for a group's newest epoch before it serves the group, so it is waited for again by then. That costs one lookup for each such message.
+
+Tests: `a_removal_does_not_wait_for_an_owner_that_has_just_stopped`, and `nor_do_edits_at_a_relay_that_says_it_stops_and_is_back_before_the_commit` for a quick return.

@@ -49,6 +49,8 @@ pub struct Peer {
     pub silence: Duration,
     /// When it said that it was stopping, unless it has answered a later heartbeat.
     stopped_at: Option<Time>,
+    /// When it last sent anything about epochs.
+    took_part_at: Option<Time>,
     checked_at: Option<Time>,
     answered_at: Time,
     /// When any message last came, and when one last ended a silence or was the first.
@@ -320,10 +322,22 @@ impl Peers {
 
     /// Wider than being up, which takes a ping and its answer. While a partition heals, it holds of every peer.
     pub fn is_in_touch(&self, node: NodeId, now: Time) -> bool {
-        let is_within = |time: Option<Time>, span| time.is_some_and(|at| now - at <= span);
+        self.was_heard_within(node, SILENCE, now)
+            || self.peers.values().any(|peer| peer.returned_at.is_some_and(|at| now - at <= RETURN_SPREAD))
+    }
+
+    /// If it has been cut off, it takes as long as this node to notice, and its devices get as long again to leave.
+    pub fn may_still_have_devices(&self, node: NodeId, now: Time) -> bool {
+        self.was_heard_within(node, 2 * SILENCE, now)
+    }
+
+    /// A node that has said that it stops serves no group until it has asked its peers for the newest epoch.
+    fn was_heard_within(&self, node: NodeId, span: Duration, now: Time) -> bool {
         self.get(node)
-            .is_some_and(|peer| peer.is_up || is_within(peer.heard_at, SILENCE + peer.lateness(now)))
-            || self.peers.values().any(|peer| is_within(peer.returned_at, RETURN_SPREAD))
+            .filter(|peer| peer.stopped_at.is_none() || peer.stopped_at < peer.took_part_at)
+            .is_some_and(|peer| {
+                peer.is_up || peer.heard_at.is_some_and(|at| now - at <= span + peer.lateness(now))
+            })
     }
 
     /// Whether the peer had been silent.
@@ -352,6 +366,10 @@ impl Peers {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));
         }
         !std::mem::replace(&mut peer.is_up, true)
+    }
+
+    pub fn note_taking_part(&mut self, node: NodeId, now: Time) {
+        self.peers.get_mut(&node).into_iter().for_each(|peer| peer.took_part_at = Some(now));
     }
 
     /// The next [`Peers::expire`] finds it silent.

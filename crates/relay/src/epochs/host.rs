@@ -41,6 +41,8 @@ pub trait Host {
     fn silence(&self, peer: NodeId) -> Duration;
     /// The other relays whose owner of the group has been heard lately, or is likely to be soon.
     fn relays_in_touch(&self, group: GroupId) -> RelaySet;
+    /// Whether the peer was heard so lately that devices which can reach other relays may not have left it yet.
+    fn may_still_have_devices(&self, peer: NodeId) -> bool;
     /// How far behind the peer seems to be in handling what it is sent.
     fn lag(&self, peer: NodeId) -> Duration;
     /// How much longer than usual this node takes to get to an answer.

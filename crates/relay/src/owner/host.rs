@@ -155,6 +155,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         quick < MAJORITY && quick + slow >= MAJORITY
     }
 
+    fn may_still_have_devices(&self, peer: NodeId) -> bool {
+        self.cx.peers.may_still_have_devices(peer, self.cx.now())
+    }
+
     fn relays_in_touch(&self, group: GroupId) -> RelaySet {
         let owner = |relay: &RelayId| self.cx.federation.owner(*relay, group.shard());
         self.cx

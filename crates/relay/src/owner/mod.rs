@@ -253,6 +253,7 @@ impl<S: Store> Owner<S> {
                 self.pledges.handle_message(&mut self.shared, &self.follower, from, message)
             }
             PeerMessage::Epoch(message) => {
+                self.shared.cx.peers.note_taking_part(from, self.shared.cx.now());
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
             }
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),

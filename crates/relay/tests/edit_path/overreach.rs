@@ -99,6 +99,21 @@ fn a_sender_that_floods_an_inbox_is_refused_and_others_are_not() {
 }
 
 #[test]
+fn a_user_whose_allowance_is_raised_gets_the_difference() {
+    let mut rig = Rig::new(1, [1; 5], Limits { invitations_per_month: 100, ..Limits::default() });
+    for (limit, taken) in [(100, 1_100), (300, 200), (300, 0)] {
+        let store = rig.kill(node(0, 0));
+        rig.limits.invitations_per_month = limit;
+        rig.start(node(0, 0), store, Boot::Current);
+        rig.run_ms(3000);
+        let sender = rig.connect(node(0, 0), 1);
+        (0..1_500).for_each(|_| _ = rig.submit(sender, inbox(3), 33, false));
+        rig.run_ms(3000);
+        assert_eq!(rig.saved(sender, 2).len(), taken, "with a limit of {limit}");
+    }
+}
+
+#[test]
 fn a_peer_that_was_long_away_hears_of_each_topic_once() {
     let mut rig = rig([1; 5]);
     let (id, away) = (node(0, 0), node(1, 0));

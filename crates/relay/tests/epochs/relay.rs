@@ -90,6 +90,10 @@ impl Host for Surroundings {
         Duration::ZERO
     }
 
+    fn may_still_have_devices(&self, _: NodeId) -> bool {
+        false
+    }
+
     fn relays_in_touch(&self, _: GroupId) -> RelaySet {
         self.answering.iter().map(|peer| peer.relay).collect()
     }

@@ -82,6 +82,25 @@ fn nor_do_edits_made_as_a_relay_starts() {
 }
 
 #[test]
+fn nor_do_edits_at_a_relay_that_says_it_stops_and_is_back_before_the_commit() {
+    for away_ms in (0..600).step_by(75) {
+        let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(1);
+        world.terminate(world.federation().owner(relay(4), group.shard()));
+        world.run_for(ms(250));
+        let earlier = world.group(ann, group).unwrap().epoch;
+        world.change(ann, group, Change::Remove { user: world.user(eve) });
+        world.run_for(ms(away_ms));
+        world.start(relay(4));
+        for device in [bob, eve] {
+            world.restart(device);
+            world.open(device, group);
+        }
+        world.run_until("it has committed", |world| world.group(ann, group).unwrap().epoch > earlier);
+        assert_eve_is_handed_nothing(world, [ann, bob, eve], group);
+    }
+}
+
+#[test]
 fn the_removed_device_cannot_fetch_the_cuts_edits_once_it_heals() {
     let (mut world, [ann, bob, eve], group) =
         remove_eve_while_relay_4(|world| cut_from_peers(world, relay(4)));

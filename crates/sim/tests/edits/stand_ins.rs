@@ -176,9 +176,7 @@ fn a_sync_does_not_wait_for_an_owner_that_is_down() {
     }
 }
 
-/// A known issue. The removal waits for the node as for one that may only be late.
 #[test]
-#[should_panic(expected = "just after the stop")]
 fn a_removal_does_not_wait_for_an_owner_that_has_just_stopped() {
     for (rest, when) in [(ms(2000), "long after"), (ms(250), "just after")] {
         let mut world = World::new(89_000_002);

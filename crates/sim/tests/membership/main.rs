@@ -40,6 +40,7 @@ mod rule_versions;
 mod seats;
 mod skipped_keys;
 mod slow_voters;
+mod small_side;
 mod stale;
 mod support;
 mod tokens;

@@ -115,6 +115,7 @@ impl<H: Host> Group<'_, H> {
         let is_awaited = |relay: RelayId| {
             next.is_resumed
                 || in_touch.contains(relay)
+                || self.host.may_still_have_devices(self.host.federation().owner(relay, self.id.shard()))
                 || peers().filter(holds).any(|holder| self.audience.heard_by[holder.index()].contains(relay))
         };
         let has_had_time = |relay: RelayId| {

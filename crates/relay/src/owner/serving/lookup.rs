@@ -124,6 +124,18 @@ pub(super) enum Answer {
     TooLarge(UserId, Option<(NodeId, u64)>),
 }
 
+impl Purpose {
+    /// Their chains, if it only checks that the authors of intents are not revoked.
+    fn only_authors(&self) -> Option<Vec<Vec<DeviceId>>> {
+        let Purpose::Check { assumptions, .. } = self else { return None };
+        let chains = assumptions.iter().map(|(premise, _)| match premise {
+            Premise::Author { chain, .. } => Some(chain.clone()),
+            _ => None,
+        });
+        chains.collect()
+    }
+}
+
 impl Lookup {
     pub fn is_large(&self) -> bool {
         self.reading.share.long_of.is_some() || self.reading.share.bytes > SMALL_BYTES
@@ -193,6 +205,7 @@ impl Reading {
     }
 
     fn give_up(self) -> Answer {
+        let is_about_authors = self.purpose.only_authors().is_some();
         match self.purpose {
             Purpose::Listing { asker, question, .. } => {
                 Answer::TooLarge(self.user, Some((asker, question.session)))
@@ -202,9 +215,7 @@ impl Reading {
                 Answer::Submission(mail, verdict)
             }
             // A thief must not keep its seat by swelling the directory.
-            Purpose::Check { asker, check, assumptions }
-                if assumptions.iter().all(|(premise, _)| matches!(premise, Premise::Author { .. })) =>
-            {
+            Purpose::Check { asker, check, assumptions } if is_about_authors => {
                 Answer::Check { asker, check, assumptions, directory: Directory::new(self.user) }
             }
             Purpose::InboxFetch(_) | Purpose::Check { .. } | Purpose::Carry => {
@@ -250,7 +261,8 @@ impl RunningLookups {
         let share = Share { bytes, long_of: page.more.then_some(user) };
         (self.count, self.bytes) = (self.count + 1, self.bytes + bytes);
         self.long.extend(share.long_of);
-        let (federation, fold) = (shared.cx.federation.clone(), Fold::new(user, wants_packages));
+        let (federation, fold) =
+            (shared.cx.federation.clone(), Fold::new(user, wants_packages, purpose.only_authors()));
         spawn(shared, Box::new(Reading { user, purpose, federation, fold, cursor, logs, share }), page);
         Ok(())
     }

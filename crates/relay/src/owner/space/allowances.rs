@@ -5,6 +5,8 @@
 //!
 //! Another relay's gateway could name any user. So what comes through one has accounts of its own.
 
+use std::time::Duration;
+
 use tessellate_storage::Store;
 use tessellate_wire::admission::{AdmissionToken, Holder};
 use tessellate_wire::budget::Budget;
@@ -24,6 +26,8 @@ const SMALL_INBOX_RECORDS: u64 = 1_000;
 const FLOODED_INBOX_RECORDS: u64 = 200_000;
 const FLOODED_WEIGHT: u64 = 200;
 const MAX_INVITATION_BYTES: usize = 512;
+/// A device's name goes to its own user's inbox, with a credential that grows with its chain.
+const MAX_LABEL_BYTES: usize = 8192;
 /// A device keeps about half as much. Each record counts as at least 512 bytes, since its signature is checked.
 const HANDED_IN_BYTES_PER_MONTH: u64 = 2 << 20;
 const KEYS_RECORDS_PER_MONTH: u64 = 200_000;
@@ -71,9 +75,11 @@ impl Allowances {
         bytes: usize,
     ) -> Result<(), Refusal> {
         let user = Payer::of(shared, caller);
-        // A user can always change who is a member, and must be able to tell those whom it adds.
+        // A user can always change who is a member, and must be able to tell those whom it adds, and its devices apart.
+        let free_bytes =
+            if topic == Topic::Inbox(caller.user) { MAX_LABEL_BYTES } else { MAX_INVITATION_BYTES };
         let is_invitation = matches!(topic, Topic::Inbox(recipient)
-            if bytes as u64 <= count * MAX_INVITATION_BYTES as u64 && shared.record_count(Topic::Keys(recipient)) > 0);
+            if bytes as u64 <= count * free_bytes as u64 && shared.record_count(Topic::Keys(recipient)) > 0);
         // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
         if !is_invitation && self.writing(shared, user).is_spent && is_spent(shared, user, Account::Bytes) {
             return Err(refusal(shared, "what one user may store in a month"));
@@ -218,7 +224,7 @@ fn refusal(shared: &Shared<impl Store>, quota: &str) -> Refusal {
 
 fn is_spent(shared: &Shared<impl Store>, user: Payer, account: Account) -> bool {
     let (key, now) = (account.key(user), calendar_time(shared.cx.clock.unix_s));
-    let mut budget = budget(shared, &key);
+    let mut budget = eased_budget(shared, &key, account);
     if !shared.are_debts_dated {
         budget.spend_time(now, undated_ns(shared, &key));
     }
@@ -229,7 +235,15 @@ fn is_spent(shared: &Shared<impl Store>, user: Payer, account: Account) -> bool 
 
 fn spend(shared: &mut Shared<impl Store>, user: Payer, account: Account, amount: u64) {
     let key = account.key(user);
-    let share = (amount as f64 / limit(shared, account) as f64).min(2.0);
+    let (row, limit) = (limit_key(&key), limit(shared, account));
+    if shared.cx.calendar.agreed_unix_s().is_some()
+        && Table::Allowances.get(&shared.store, &row) != Some(limit)
+    {
+        let eased = eased_budget(shared, &key, account);
+        Table::Allowances.put(&mut shared.store, &key, &eased);
+        Table::Allowances.put(&mut shared.store, &row, &limit);
+    }
+    let share = (amount as f64 / limit as f64).min(2.0);
     spend_time(shared, &key, MONTH.mul_f64(share).as_nanos() as u64);
 }
 
@@ -280,6 +294,24 @@ fn budget(shared: &Shared<impl Store>, key: &[u8]) -> Budget {
     let now = shared.cx.calendar.agreed_unix_s().map(calendar_time);
     let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
     Table::Allowances.get(&shared.store, key).filter(is_sound).unwrap_or_default()
+}
+
+/// The same under the present limit.
+fn eased_budget(shared: &Shared<impl Store>, key: &[u8], account: Account) -> Budget {
+    let (stored, now) = (budget(shared, key), shared.cx.calendar.agreed_unix_s().map(calendar_time));
+    let Some(now) = now.filter(|now| !stored.wait(*now, Duration::ZERO).is_zero()) else { return stored };
+    // A debt is stored as a time, in which a higher limit would pay off more.
+    let (earlier, limit) =
+        (Table::Allowances.get::<u64>(&shared.store, &limit_key(key)), limit(shared, account));
+    let Some(earlier) = earlier.filter(|earlier| *earlier < limit) else { return stored };
+    let (mut eased, debt) = (Budget::default(), stored.wait(now, Duration::ZERO));
+    eased.spend_time(now, debt.mul_f64(earlier as f64 / limit as f64).as_nanos() as u64);
+    eased
+}
+
+/// Of the row with the limit under which an account was last spent from.
+fn limit_key(account: &[u8]) -> Vec<u8> {
+    [account, b"limit"].concat()
 }
 
 /// Unlike the core's own clock, it goes on across restarts.
