@@ -11,9 +11,13 @@ They share one version, behind the feature `safeguards`. The options below were 
 | Every group at once, with a feature that turns older devices away | Operators could have none of the release's other fixes without cutting off every app that has not been upgraded. |
 | New groups start under version 4, and each device consents | An intent for each device in each new group, and a lone founder would consent before anyone else arrived. |
 | Only when a group first needs it | The need is a theft, and the thief would not consent. |
-| **New groups start under it, and older ones by the consent that version 4 prepared** | Chosen. A device of release 0.6 that is added to a new group must upgrade. An old group with a device that never comes back stays under version 4 until that device is revoked. |
+| **New groups start under it, and older ones by the consent that version 4 prepared** | Chosen. A device of release 0.6 that is added to a new group must upgrade. |
 
 A device first consented whenever it looked at a group, so that merely reading one made an epoch. The test of old stores caught that. The first device now waits for a change of its own, and the others follow.
+
+A device that never came back then kept its group under version 4 for good, with all its bugs. A call for apps would have helped only where somebody knew to make it. So an admin's device accepts the rules by itself, once those that are behind have not rotated their keys for 30 days.
+It must also have waited that long itself, since a device that was alone in a group has old keys although it is in use. The cost is that a device of release 0.6 which returns after a month, or never rotates, must be upgraded.
+A group whose admins are all away still waits. The test is `newer_rules_wait_a_month_for_a_device_that_is_away_and_for_good_for_one_in_use`.
 
 Relays used to check no version on a first epoch. They now withhold their vote until the feature is on, since a node of release 0.6 could not read the group.
 

@@ -22,7 +22,7 @@ Two revocations of one device spare only the names that both list, so a device t
 | Refuse the second revocation | The user would be left with no way to say what it means. |
 | **The revoker spells out its list** | Chosen. It names every known device that it spares, and any name that the standing revocation needs. A linker that is named only for that gets a revocation of its own. No rule changes, so it works at once. |
 
-A device still falls if two revokers know nothing of each other's revocation, and one of them does not know the device. The call that named it then says so, if it learns of that before it ends.
+At first it did so only for a revocation that it knew of, and a device still fell if two revokers knew nothing of each other. It now always names the keys that lead to a spared device, which needs no knowledge of the other list.
 
 ## Seats that a thief has taken
 

@@ -11,3 +11,7 @@
 **Tests.** `a_device_that_each_of_two_revocations_spares_stays`, `a_revocation_that_cannot_keep_a_named_device_says_so_and_still_revokes`.
 
 **Cost.** 32 bytes in a revocation for each device that a spared one has linked. One that names devices first reads the directory, if a majority is in reach.
+
+**Later.** The device still fell if the second revoker knew neither it nor the first revocation, as when it was offline. Every list now names all the keys that lead to a spared device, so two lists that spare it always share a name.
+The list is also signed at the call, since a restart used to lose the recovery key that had to sign it. A first revocation that release 0.6 made has no such names, and only a second revoker that has read it can make up for that.
+The test is `a_device_stays_though_a_second_revoker_knows_neither_it_nor_the_first_revocation`. It costs one more revocation for each device between the lost one and a kept one.

@@ -28,6 +28,10 @@ All who hold a link draw on one allowance, and anyone can make up users, so no s
 Letting sound joins overdraw, as a recovered device now may, does not help. A join can look sound and still be refused, by copying another leaf's key, and 4,500 sound ones by made-up users shut out everyone.
 Nor would it help to take a join only from its author's own session, which needs a token. The holder can commit as the link's seat, and the relays that vote see no tokens.
 
+What mended the delay was the committer's order. Each refused join costs the link 10 s, and joins were taken as they came, so 150 bad ones held up a sound one for a quarter of an hour.
+A committer that refuses a join and leaves others waiting now tries them all, and puts those that succeed first. No rule changes, so it works at once. Only such an epoch is drafted three times.
+Made-up users that do join [cannot be told from real ones](../../docs/guarantees.md#theft-and-loss). Filling the relays' pool with some thousands of bad joins still delays others, but does less harm than that.
+
 `a_links_holder_with_changed_code_delays_no_other_join`
 
 ## Two devices race for one link code

@@ -108,7 +108,12 @@ impl Revocation {
     }
 
     pub fn disowns(&self, credential: &Credential) -> bool {
-        !Revoked::from_iter([self]).trusts(&chain(credential))
+        self.disowns_last_of(&chain(credential))
+    }
+
+    /// The same for the keys of a [`crate::Premise::Author`].
+    pub fn disowns_last_of(&self, chain: &[DeviceId]) -> bool {
+        !Revoked::from_iter([self]).trusts(chain)
     }
 
     #[must_use]

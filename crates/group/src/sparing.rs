@@ -1,14 +1,15 @@
 //! Naming the devices that a revocation spares, so that they stay when the same device is revoked twice.
 //!
 //! A name spares a device with all that it has linked. But of two lists for one device only the common names count, so
-//! a device that they spare under different names would fall.
+//! a device that they spare under different names would fall. Each list therefore names every key that leads to a spared
+//! device, which any other list that spares it must name too. A device that is named only for that is revoked itself.
 
 use std::collections::BTreeSet;
 
 use tessellate_wire::DeviceId;
 use tessellate_wire::identity::Credential;
 
-use crate::revocation::chain;
+use crate::revocation::{Revoked, chain};
 use crate::trust::Trust;
 use crate::{Directory, Identity, MAX_SPARED, Revocation};
 
@@ -35,24 +36,32 @@ impl Directory {
                 let Some(named) = later.iter().position(|name| revocation.spared.contains(name)) else {
                     continue;
                 };
-                let is_standing = |name: &DeviceId| trust.revoked.spares(device, *name);
-                if let Some(standing) = later.iter().rposition(is_standing)
-                    && !later.iter().any(|name| is_standing(name) && spared.contains(name))
-                    && spared.len() < MAX_SPARED
-                {
-                    spared.push(later[standing]);
-                    // It only leads to a device that is kept, and so gets a revocation of its own.
-                    due.extend((standing < named).then_some(later[standing]));
+                let leading = &later[..named];
+                due.extend(leading.iter().filter(|name| !self.is_handed_over(**name)));
+                // A list of an earlier release may name only what comes later.
+                let standing = later.iter().rfind(|name| trust.revoked.spares(device, **name));
+                for name in standing.into_iter().chain(leading) {
+                    if !spared.contains(name) && spared.len() < MAX_SPARED {
+                        spared.push(*name);
+                    }
                 }
                 linked.extend(later.last().filter(|_| *is_trusted));
             }
-            // For a revocation that another device makes without knowing of this one.
+            // For a revocation that an earlier release makes without knowing of this one.
             linked.retain(|name| !spared.contains(name));
             spared.extend(linked.into_iter().take(MAX_SPARED.saturating_sub(spared.len())));
             signed.push(Revocation::sign(signer, device, spared));
             due.retain(|next| signed.iter().all(|done| done.device != *next));
         }
         signed
+    }
+
+    /// Whether confirmed revocations that are as hard to void say all that this one says.
+    pub fn has_no_need_of(&self, revocation: &Revocation) -> bool {
+        let as_firm = (self.in_force()).filter(|(known, is_confirmed)| {
+            *is_confirmed && (known.is_by_user() || !revocation.is_by_user())
+        });
+        as_firm.map(|(known, _)| known).collect::<Revoked>().covers(revocation)
     }
 
     /// Whether no recovery key has disowned the device, so that it is trusted or a pardon could bring it back.

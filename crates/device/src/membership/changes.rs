@@ -245,8 +245,12 @@ impl Membership {
     pub(crate) fn give_due_outcomes(&mut self, host: &mut dyn Host) {
         let Shared { changes, account, events, .. } = &mut self.shared;
         changes.has_unchecked = false;
-        for progress in changes.open.values_mut().filter(|progress| progress.parts == 0) {
+        for (change, progress) in changes.open.iter_mut().filter(|(_, progress)| progress.parts == 0) {
             progress.refusal = progress.refusal.take().or_else(|| account.shortfall(&progress.kept));
+            if let Some(Asked::RevokeDevice { device }) = changes.ledger.get(*change).map(|info| &info.asked)
+            {
+                progress.refusal = progress.refusal.take().map(|why| account.qualify(why, *device));
+            }
         }
         let complete: Vec<_> = changes.complete().map(|(change, _)| *change).collect();
         events.extend(complete.into_iter().filter_map(|change| changes.end_if_due(host, change)));

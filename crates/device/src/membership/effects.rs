@@ -10,7 +10,7 @@ use super::Refused;
 use super::account::Account;
 use super::changes::Part;
 use super::group::Goal;
-use super::refused::{KEY_UNSEATED, NOT_KEPT, ROLE_STAYS};
+use super::refused::{KEY_UNSEATED, NOT_KEPT, REVOKED_BUT, ROLE_STAYS};
 
 impl Goal {
     /// How the part ends instead, if the roster lacks what it was for. The other goals hold once they are committed.
@@ -46,6 +46,14 @@ impl Account {
             held.device().is_some_and(|id| kept.contains(&id) && !self.directory.is_handed_over(id))
         });
         let fallen = named.find(|held| self.directory.is_disowned(&held.credential))?.device()?;
-        Some(Refused(format!("the device is revoked, but {fallen} {NOT_KEPT}")))
+        Some(Refused(format!("{fallen} {NOT_KEPT}")))
+    }
+
+    /// A revocation cannot be taken back, so the refusal of another of its parts must not hide that it holds.
+    pub(super) fn qualify(&self, why: Refused, revoked: DeviceId) -> Refused {
+        let mut in_force = self.directory.in_force();
+        let holds = in_force
+            .any(|(known, is_confirmed)| is_confirmed && known.device == revoked && !known.is_handover());
+        if holds && !why.0.starts_with(REVOKED_BUT) { Refused(format!("{REVOKED_BUT} {why}")) } else { why }
     }
 }

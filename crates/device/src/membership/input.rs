@@ -125,7 +125,13 @@ impl Membership {
             }
             self.groups.touch_where(Group::is_revoking).for_each(drop);
         }
-        self.shared.account.labels.handle_posted(digest);
+        if self.shared.account.labels.handle_posted(digest)
+            && let Err(refusal) = &result
+            && !self.is_revoked()
+        {
+            self.shared.changes.report_refused(host, None, Asked::RenameDevice, Refused(refusal.to_string()));
+            self.shared.events.push_back(Event::Devices);
+        }
         let Topic::Intents(group) = topic else {
             return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
         };

@@ -55,8 +55,9 @@ impl Labels {
         self.in_flight
     }
 
-    pub fn handle_posted(&mut self, digest: Hash) {
-        self.in_flight.take_if(|sent| *sent == digest);
+    /// Returns whether that was the device's own label.
+    pub fn handle_posted(&mut self, digest: Hash) -> bool {
+        self.in_flight.take_if(|sent| *sent == digest).is_some()
     }
 
     pub fn rename(&mut self, host: &mut dyn Host, own: DeviceId, name: &str) -> Result<(), Error> {

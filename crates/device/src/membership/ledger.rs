@@ -46,6 +46,8 @@ pub enum Asked {
     AcceptNewestRules,
     /// Listed only if relays have refused the link code, or a group has no room for it.
     LinkDevice,
+    /// Listed only if relays have refused the device's name, which its user's other devices then lack.
+    RenameDevice,
 }
 
 impl ChangeInfo {

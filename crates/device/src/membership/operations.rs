@@ -130,8 +130,8 @@ impl Membership {
         self.pursue(host, group, asked, [goal])
     }
 
-    /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`]. No driver offers it,
-    /// since every device follows the only rules that can be taken up so far.
+    /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`]. An admin's device
+    /// does so by itself once those have been away for a month.
     pub fn accept_newest_rules(&mut self, host: &mut impl Host, group: GroupId) -> Result<ChangeId, Error> {
         let goal = Goal::Act(Action::AcceptRules(self.shared.settings.newest_rules));
         self.pursue(host, group, Asked::AcceptNewestRules, [goal])

@@ -22,6 +22,8 @@ pub(super) const LINK_IS_OLDER: &str =
     "this user has gone from the group since the invite link was made, and needs a new one";
 pub(super) const LEAVE_LAPSED: &str =
     "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
+/// This comes before another reason.
+pub(super) const REVOKED_BUT: &str = "the device is revoked, but";
 /// This follows a device's id.
 pub(super) const NOT_KEPT: &str = "could not be kept, since another revocation covers it; link it anew";
 /// These two follow a user's id.

@@ -32,6 +32,9 @@ pub(super) struct Unsent {
     revocation: Revocation,
     /// The devices that the app named.
     named: Vec<DeviceId>,
+    /// By what the device knew at the call, in case it loses the recovery key that must sign.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    spelled_out: Vec<Revocation>,
     #[serde(skip)]
     lookup: Option<Lookup>,
     /// A relay has said that the directory is too large to look up, which only this revocation may mend.
@@ -60,21 +63,18 @@ impl Membership {
         how: &Revoking,
     ) -> Result<ChangeId, Error> {
         let named = how.keep.iter().copied().chain([device]).collect();
-        let unsent = Unsent {
-            revocation: self.revocation_of(device, how)?,
-            named,
-            lookup: None,
-            is_lookup_refused: false,
-        };
+        let revocation = self.revocation_of(device, how)?;
+        if let Some(key) = &how.recovery_key {
+            // The thief may have taken this device's seats.
+            self.shared.account.lent_key = Some((key.0.clone(), host.clock().now));
+        }
+        let spelled_out = self.shared.account.spell_out(&revocation).unwrap_or_default();
+        let unsent = Unsent { revocation, named, spelled_out, lookup: None, is_lookup_refused: false };
         let change = self.shared.changes.start(host, None, Asked::RevokeDevice { device });
         self.shared.changes.note_kept(change, &how.keep);
         self.shared.changes.add_part(host, change);
         host.rows_mut().put(Table::Unsent.of(&change), &unsent);
         self.unsent.insert(change, unsent);
-        if let Some(key) = &how.recovery_key {
-            // The thief may have taken this device's seats.
-            self.shared.account.lent_key = Some((key.0.clone(), host.clock().now));
-        }
         self.advance_revoking(host);
         Ok(change)
     }
@@ -149,10 +149,11 @@ impl Membership {
     }
 
     fn send_revocation(&mut self, host: &mut dyn Host, change: ChangeId, unsent: Unsent) {
-        let (Unsent { revocation, named, .. }, context) = (unsent, &mut self.shared.with(host));
-        let spelled_out = match context.account.signer_of(&revocation) {
-            Some(signer) => context.account.directory.spell_out(&revocation, signer),
-            None => vec![revocation],
+        let (Unsent { revocation, named, spelled_out, .. }, context) = (unsent, &mut self.shared.with(host));
+        let spelled_out = match context.account.spell_out(&revocation) {
+            Some(afresh) => afresh,
+            None if spelled_out.is_empty() => vec![revocation.clone()],
+            None => spelled_out,
         };
         for group in self.groups.touch_where(Group::is_seated) {
             for revocation in &spelled_out {
@@ -161,7 +162,10 @@ impl Membership {
         }
         let account = &mut *context.account;
         let mut revocations = restatements(account, &spelled_out, named);
-        revocations.extend(spelled_out);
+        // Past the user's quota, relays refuse one that changes nothing.
+        let is_needed =
+            |it: &Revocation| it.device == revocation.device || !account.directory.has_no_need_of(it);
+        revocations.extend(spelled_out.into_iter().filter(is_needed));
         // The restated ones go first, so that no device is trusted in between. But a device that has lost the key
         // signs those itself, and may need its pardon for that.
         revocations.sort_by_key(|revocation| !revocation.is_by_user());
@@ -229,6 +233,10 @@ fn restatements(account: &Account, revocations: &[Revocation], named: Vec<Device
 }
 
 impl Account {
+    fn spell_out(&self, revocation: &Revocation) -> Option<Vec<Revocation>> {
+        Some(self.directory.spell_out(revocation, self.signer_of(revocation)?))
+    }
+
     /// `None` if that is a recovery key which the device no longer holds.
     fn signer_of(&self, revocation: &Revocation) -> Option<&Identity> {
         self.held_keys().chain([self.identity()]).find(|key| key.credential == revocation.signer)

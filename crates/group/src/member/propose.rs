@@ -193,9 +193,18 @@ impl Member {
         let (leaves, previous) = (mls.leaves(), self.leaves().ok());
         let trees = [previous.as_ref().unwrap_or(&leaves), &leaves];
         let (decided, mut decision) = quickly(|| {
-            let mut draft = Draft::new(&self.roster, trees, &basis, committer, unix_s, rules)?;
-            let possible = intents.iter().filter(|intent| !self.is_rotation_of_copy(intent));
-            let decided: Vec<_> = possible.filter(|intent| draft.decide(intent).is_ok()).collect();
+            let new_draft = || Draft::new(&self.roster, trees, &basis, committer, unix_s, rules);
+            let mut possible: Vec<_> =
+                intents.iter().filter(|intent| !self.is_rotation_of_copy(intent)).collect();
+            let mut draft = new_draft()?;
+            let mut decided = draft.decide_all(&possible);
+            // A link's allowance may last for only one refusal, so the joins that succeed go first.
+            if decided.len() < possible.len() && draft.has_refused_a_join {
+                let doomed = new_draft()?.doomed_joins(&possible);
+                possible.sort_by_key(|intent| doomed.contains(&intent.id()));
+                draft = new_draft()?;
+                decided = draft.decide_all(&possible);
+            }
             if decided.is_empty() && matches!(basis, Basis::Previous) {
                 return Err(Error::NothingToCommit);
             }

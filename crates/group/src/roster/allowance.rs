@@ -146,6 +146,7 @@ impl Draft<'_> {
         let payer = Payer { user: link, asks_in_bulk: true };
         self.spend(payer, INTENT_COST_S);
         self.charged.remove(&payer);
+        self.has_refused_a_join = true;
     }
 
     pub(super) fn charge_reset(&mut self) -> Result<(), Error> {

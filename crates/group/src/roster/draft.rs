@@ -48,6 +48,7 @@ pub struct Draft<'a> {
     pub(super) charged: BTreeSet<Payer>,
     /// A reset's cost covers one request of its committer's for a new leaf.
     pub(super) has_rejoined_free: bool,
+    pub has_refused_a_join: bool,
     intent_bytes: usize,
     pub(super) turned_away: BTreeSet<(IntentId, usize)>,
     /// The places of the false premises of the intent that is being decided.
@@ -112,6 +113,7 @@ impl<'a> Draft<'a> {
             ended_links: Vec::new(),
             charged: BTreeSet::new(),
             has_rejoined_free: false,
+            has_refused_a_join: false,
             intent_bytes: 0,
             turned_away: BTreeSet::new(),
             denied: Vec::new(),
@@ -211,6 +213,27 @@ impl<'a> Draft<'a> {
         let is_leave = matches!(intent.action(), Action::Leave);
         self.effects.push(Effect { author: intent.author(), request: intent.request(), changed, is_leave });
         Ok(())
+    }
+
+    /// Returns those that are part of this epoch.
+    pub fn decide_all<'i>(&mut self, intents: &[&'i Intent]) -> Vec<&'i Intent> {
+        intents.iter().copied().filter(|intent| self.decide(intent).is_ok()).collect()
+    }
+
+    /// The joins that would be refused if there were allowance for them all.
+    pub fn doomed_joins(mut self, intents: &[&Intent]) -> BTreeSet<IntentId> {
+        let is_doomed = |intent: &&&Intent| match intent.action() {
+            Action::TurnAway(premises) => {
+                _ = self.turn_away(intent.author(), premises);
+                false
+            }
+            join @ (Action::Join { .. } | Action::JoinPardoned { .. }) => {
+                !self.denied_premises(intent).is_empty()
+                    || self.apply(intent.author(), intent.epoch(), join).is_err()
+            }
+            _ => false,
+        };
+        intents.iter().filter(is_doomed).map(|intent| intent.id()).collect()
     }
 
     pub fn finish(mut self) -> Result<Decision, Error> {

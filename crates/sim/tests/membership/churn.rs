@@ -114,9 +114,7 @@ fn a_thief_who_spends_the_allowance_keeps_no_recovered_device_waiting() {
     );
 }
 
-/// A known issue: a link has no limit on its uses, and all its holders draw on one allowance.
 #[test]
-#[should_panic(expected = "the join waits behind the other holder")]
 fn a_links_holder_with_changed_code_delays_no_other_join() {
     let (mut world, [ann, eve], group) = with_a_viewer();
     let (link, [bob]) = (invite(&mut world, ann, group, Role::Viewer), world.add_users());

@@ -198,3 +198,38 @@ fn a_pardoned_device_links_one_that_reads_of_the_theft_before_the_pardon() {
     world.run_for(seconds(20));
     assert_eq!(world.device(tablet).membership().standing(), DeviceStanding::Active);
 }
+
+#[test]
+fn a_device_stays_though_a_second_revoker_knows_neither_it_nor_the_first_revocation() {
+    for has_key in [false, true] {
+        let mut world = World::new(1);
+        let (desktop, key) = world.add_user();
+        let group = world.group_of(desktop, &[]);
+        let laptop = linked(&mut world, desktop);
+        let phone = linked(&mut world, laptop);
+        let tablet = linked(&mut world, phone);
+        world.isolate(tablet);
+        let watch = linked(&mut world, phone);
+        world.assert_members(group, &[desktop, watch]);
+        world.destroy(laptop);
+        // It spares the phone, which leads to it, and so the watch.
+        let second = revoke_with(&mut world, tablet, laptop, &Revoking::default());
+        let how = keeping(&world, &[tablet, watch], has_key.then_some(&key));
+        world.isolate(desktop);
+        let first = revoke_with(&mut world, desktop, laptop, &how);
+        world.run_for(seconds(1));
+        // That loses the recovery key.
+        world.restart(desktop);
+        world.heal();
+        world.isolate(tablet);
+        world.await_outcome(desktop, first).unwrap();
+        world.heal();
+        world.await_outcome(tablet, second).unwrap();
+        world.run_for(seconds(5));
+        let seated =
+            [laptop, phone, tablet, watch].map(|device| is_seated(&mut world, desktop, group, device));
+        assert_eq!(seated, [false, false, true, true], "with the recovery key: {has_key}");
+        assert_eq!(world.device(watch).membership().standing(), DeviceStanding::Active);
+        assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Revoked);
+    }
+}

@@ -6,16 +6,19 @@ use tessellate_sim::{Fate, Message, World};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{Refusal, Topic};
 
-use crate::devices::make_code;
+use crate::devices::{make_code, revoke_with};
+use crate::keeping::keeping;
+use crate::pardons::revoked;
 use crate::recovery_keys::replace;
+use crate::revoking::linked;
 use crate::support::seconds;
 
 /// Plays for a while with relays that have no quota left for such mail.
-fn run_refusing(world: &mut World, is_refused: fn(&Mail) -> bool) {
+fn run_refusing(world: &mut World, is_refused: impl Fn(&Mail) -> bool + 'static) {
     let (refuse, refusals) = std::sync::mpsc::channel();
     world.tamper(move |packet| match &packet.message {
         Message::ToRelay(ToRelay::Request(Request::Submit {
-            topic: topic @ Topic::Keys(_),
+            topic: topic @ (Topic::Keys(_) | Topic::Inbox(_)),
             records,
             ..
         })) if records.iter().filter_map(Mail::in_record).any(|mail| is_refused(&mail)) => {
@@ -73,4 +76,32 @@ fn a_device_whose_use_of_a_code_relays_refuse_tries_again() {
     world.run_until("its packages are published", |world| {
         world.device(laptop).membership().devices().iter().any(|info| info.device == id)
     });
+}
+
+#[test]
+fn a_revocation_that_holds_says_so_although_relays_refuse_a_part_of_it() {
+    let mut world = World::new(1);
+    let (desktop, key) = world.add_user();
+    let [stolen, old] = [(); 2].map(|()| linked(&mut world, desktop));
+    revoked(&mut world, stolen, old);
+    let how = keeping(&world, &[], Some(&key));
+    let change = revoke_with(&mut world, desktop, stolen, &how);
+    // The old device's restated revocation spares the desktop, where the thief's own only pardons it.
+    let old = world.device_id(old);
+    run_refusing(&mut world, move |mail| mail.revocation().is_some_and(|restated| restated.device == old));
+    assert!(world.device(stolen).membership().is_revoked());
+    let why = world.await_outcome(desktop, change).unwrap_err();
+    assert!(why.0.starts_with("the device is revoked, but"), "it is only called refused: {why}");
+}
+
+#[test]
+fn a_name_that_relays_refuse_is_reported() {
+    let mut world = World::new(1);
+    let [laptop] = world.add_users();
+    world
+        .act(laptop, |core| core.with_membership(|groups, host| groups.rename_device(host, "Work")))
+        .unwrap();
+    run_refusing(&mut world, |_| true);
+    let mut changes = world.device(laptop).membership().changes();
+    assert!(changes.any(|info| matches!(info.outcome, Some(Err(_)))), "the name passes for saved");
 }

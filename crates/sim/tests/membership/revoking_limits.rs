@@ -13,6 +13,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, GroupId, Refusal, Rng, Topic};
 
 use crate::devices::revoke;
+use crate::keeping::revoke_keeping;
 use crate::revoking::{is_seated, linked};
 use crate::support::seconds;
 
@@ -115,4 +116,40 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
     world.restart(kept);
     world.await_outcome(kept, change).unwrap();
     assert_eq!(count_seats(&mut world), 0);
+}
+
+/// Each device has linked the next.
+fn chain_with_a_small_quota() -> (World, [Dev; 4]) {
+    let mut setup = Setup::new(1);
+    setup.limits.user_bytes_per_month = 100_000;
+    let mut world = World::with(setup);
+    let [mut last] = world.add_users();
+    let chain = [(); 4].map(|()| {
+        last = linked(&mut world, last);
+        last
+    });
+    (world, chain)
+}
+
+#[test]
+fn a_device_is_renamed_past_the_users_quota() {
+    let (mut world, [desktop, thief, _, tablet]) = chain_with_a_small_quota();
+    use_up_quota(&mut world, thief);
+    world
+        .act(tablet, |core| core.with_membership(|groups, host| groups.rename_device(host, "Mine")))
+        .unwrap();
+    world.run_for(seconds(5));
+    let devices = world.device(desktop).membership().devices();
+    assert!(devices.iter().any(|info| info.name == "Mine"), "no other device sees the name");
+}
+
+#[test]
+fn a_device_whose_linker_is_revoked_already_is_kept_past_the_users_quota() {
+    let (mut world, [desktop, thief, phone, tablet]) = chain_with_a_small_quota();
+    revoke_keeping(&mut world, [desktop, phone], &[tablet], None).unwrap();
+    use_up_quota(&mut world, thief);
+    revoke_keeping(&mut world, [desktop, thief], &[tablet], None).unwrap();
+    world.run_for(seconds(5));
+    let are_revoked = [thief, phone, tablet].map(|device| world.device(device).membership().is_revoked());
+    assert_eq!(are_revoked, [true, true, false]);
 }

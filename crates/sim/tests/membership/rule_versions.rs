@@ -3,9 +3,9 @@
 use tessellate_device::membership::{Change, Committed, Refused};
 use tessellate_group::RULES_VERSION;
 use tessellate_sim::{Dev, Setup, World};
-use tessellate_wire::GroupId;
+use tessellate_wire::{GroupId, RelayId};
 
-use crate::support::{Membership, seconds};
+use crate::support::{DAY_S, Membership, seconds};
 
 const NEXT: u16 = RULES_VERSION + 1;
 
@@ -86,4 +86,31 @@ fn relays_vote_for_no_rules_that_they_have_not_switched_on() {
     world.change(ann, group, Change::Rotate);
     world.run_for(seconds(20));
     assert_eq!(world.epoch(ann, group), epoch);
+}
+
+#[test]
+fn newer_rules_wait_a_month_for_a_device_that_is_away_and_for_good_for_one_in_use() {
+    for (is_away, weeks, is_left_behind) in [(true, 3, false), (true, 6, true), (false, 6, false)] {
+        let (mut world, [ann, bob, cat], group) = with_one_behind();
+        if is_away {
+            world.kill(cat);
+        }
+        for _ in 0..weeks {
+            RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, seconds(0)));
+            world.run_for(seconds(20));
+            for device in [cat, bob, ann].into_iter().skip(usize::from(is_away)) {
+                world.install_release(device, if device == cat { RULES_VERSION } else { NEXT });
+                world.commit(device, group, Change::Rotate);
+            }
+        }
+        if is_away {
+            world.start(cat);
+        }
+        [ann, bob, cat].into_iter().for_each(|device| world.open(device, group));
+        world.commit(ann, group, Change::Rotate);
+        world.run_for(seconds(10));
+        assert_eq!(needs_upgrade(&world, cat, group), is_left_behind, "after {weeks} weeks");
+        world.install_release(cat, NEXT);
+        world.assert_members(group, &[ann, bob, cat]);
+    }
 }

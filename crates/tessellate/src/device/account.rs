@@ -152,11 +152,17 @@ impl DeviceCommand {
             }
             DeviceCommand::Rename { name } => {
                 let rename = async |session: &Session| {
+                    let last_change = session.client.changes()?.last().map(|info| info.id);
                     session.client.rename_device(&name)?;
                     session.confirm(session.client.sync()).await.map_err(as_unconfirmed)?;
                     ensure!(
                         session.client.standing()? != DeviceStanding::Revoked,
                         "the name was not changed"
+                    );
+                    let mut changes = session.client.changes()?.into_iter();
+                    ensure!(
+                        !changes.any(|info| info.asked == Asked::RenameDevice && Some(info.id) > last_change),
+                        "the relays have refused the name, so only this device shows it"
                     );
                     Ok(())
                 };

@@ -88,6 +88,7 @@ fn describe(asked: &Asked) -> String {
     match asked {
         Asked::CreateGroup => "group create".into(),
         Asked::LinkDevice => "device link".into(),
+        Asked::RenameDevice => "device rename".into(),
         Asked::Join => "invite join".into(),
         Asked::CreateInvite { invite, role, .. } => format!("invite create {invite} {}", output::name(role)),
         Asked::ReplaceRecoveryKey => "recovery-key replace".into(),
