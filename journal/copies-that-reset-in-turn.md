@@ -30,3 +30,9 @@ At 43694cd, 15 of 252,000 seeds failed (1,000,000 to 1,060,000, and 1,100,000 to
 | 1162425 | A relay pulls the same intents from a peer for ever, after a liar has misnamed logs and cut them too soon. |
 | 1030226 | A removed device has its board closed and its relay ignores removals, so it never hears. |
 | 1200507 | A flooding device spent its user's allowance. The user's other device then gets one change in 10 s. |
+
+## Copies that rotate in turn
+
+Five copies that each awaited three rotations spent their user's allowance within 16 s, over 50 epochs, since each rotation spoiled the others' and left four copies to rejoin.
+Keys that any copy has drawn since the call shut out the same thieves. So a rotation now also ends when another copy's commits, if that was signed in an epoch which is known to have begun after the call.
+A fresh rejoin does not count, since it hands its root to whoever has the last one. The test is `five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute`.

@@ -19,3 +19,8 @@ another admin may have made the same add, removal or role, and a later change le
 | Chapters keep every outcome. | Rosters name chapters by hash, so it needs a new version of the rules, and newcomers fetch them all. A removed device may fetch none. |
 | Relays keep a row for each intent of a dropped epoch. | At about 50 bytes and the peak's 20,000 changes a minute, that is 1.4 GB a day at each relay for good. A relay that has skipped to a checkpoint has no rows, and so cannot say "never decided". |
 | Relays keep each device's outcomes until it has seen them. | They do not know what it has seen. The rows would have to move with shards, be refilled after a lost disk, and be signed by two relays, since the epoch that proves them is gone. That is a new kind of stored state, for an error that is honest and takes 90 days to appear. |
+
+**Later.** A relay that was refilled from a checkpoint knew of past writers only, and so told a removed viewer no outcomes. It now also notes each device for which the roster keeps some, at one row each.
+The test is `a_removed_viewer_learns_its_outcome_from_relays_that_were_all_refilled`.
+
+A backup whose original has gone on still learns nothing, as `a_backup_learns_an_old_outcome_that_its_original_has_seen` shows. It would take every outcome being kept for good, which was [rejected](../rules-version-4.md#outcomes-after-a-long-absence) and not built.

@@ -22,3 +22,5 @@ Relays do not vote for a removal until each peer that they have lately heard has
 Now it does, until that node next sends anything about epochs. A node that starts asks its peers for a group's newest epoch before it serves the group, so it is waited for again by then. That costs one lookup for each such message.
 
 Tests: `a_removal_does_not_wait_for_an_owner_that_has_just_stopped`, and `nor_do_edits_at_a_relay_that_says_it_stops_and_is_back_before_the_commit` for a quick return.
+
+In the script the removal now takes 0.44 s. The sync after it still waits its 0.7 s for a fifth witness, which is not traced. The old test timed both, and stays expected to fail as `nor_does_a_sync_that_follows_such_a_removal`.

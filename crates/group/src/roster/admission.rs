@@ -183,7 +183,7 @@ impl Draft<'_> {
                 return Err(Reason::UsedUpInvite);
             }
             // The link's maker knew the epoch before the one that created it, at best. A leaver may undo its own wish.
-            let has_left = self.roster.fifth().is_some_and(|fifth| fifth.leavers.contains(&user));
+            let has_left = self.roster.leave_of(user).is_some();
             let known_to_maker = link.joined.saturating_sub(1);
             self.check_newcomer(
                 user,

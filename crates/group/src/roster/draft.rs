@@ -211,7 +211,14 @@ impl<'a> Draft<'a> {
         self.outcomes.push((intent.id(), outcome));
         let changed = std::mem::take(&mut self.changed);
         let is_leave = matches!(intent.action(), Action::Leave);
-        self.effects.push(Effect { author: intent.author(), request: intent.request(), changed, is_leave });
+        let rotation_of = matches!(intent.action(), Action::Rotate { .. }).then(|| intent.epoch());
+        self.effects.push(Effect {
+            author: intent.author(),
+            request: intent.request(),
+            changed,
+            is_leave,
+            rotation_of,
+        });
         Ok(())
     }
 
@@ -330,7 +337,8 @@ impl<'a> Draft<'a> {
             | Action::Revoke(_)
             | Action::Leave
             | Action::RevokeInvite(_) => {
-                let removal = self.roster.removal(author, action).expect("these are the removals")?;
+                let removal = self.roster.removal(author, action).expect("these are the removals");
+                let removal = removal.inspect_err(|why| self.note_vain_removal(action, known_epoch, *why))?;
                 self.remove(removal);
             }
             Action::SetRole { user, role } => self.set_role(author, *user, *role)?,
@@ -461,7 +469,7 @@ impl Roster {
         let oldest_threat = links.map(|seat| seat.joined).fold(oldest_open, u64::min);
         self.removed_in.retain(|_, removed_in| *removed_in >= oldest_threat);
         if let Some(fifth) = &mut self.standing.fifth {
-            fifth.leavers.retain(|user| self.removed_in.contains_key(user));
+            fifth.leavers.retain(|user, _| self.removed_in.contains_key(user));
             fifth.link_users.retain(|link, _| self.invites.contains_key(link));
         }
         if let Some(extension) = &mut self.standing.extension {

@@ -31,8 +31,8 @@ pub(crate) struct Fifth {
     pub admitted_by: BTreeMap<UserId, u64>,
     /// The users who have used each open link.
     pub link_users: BTreeMap<DeviceId, BTreeSet<UserId>>,
-    /// Those whose remembered removal was their own wish.
-    pub leavers: BTreeSet<UserId>,
+    /// Those whose remembered removal was their own wish, each with its date.
+    pub leavers: BTreeMap<UserId, u64>,
 }
 
 /// What version 4 has added.

@@ -163,6 +163,8 @@ pub struct Effect {
     pub changed: Vec<Subject>,
     /// Whether it asked for its user to leave.
     pub is_leave: bool,
+    /// Of a key rotation: the epoch in which its keys were drawn.
+    pub rotation_of: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -110,6 +110,17 @@ impl Draft<'_> {
         }
     }
 
+    /// Removing a user who is no member may take back an add that was never signed, and that a backup still holds.
+    /// Only devices that enter this epoch hear of it, since a refusal leaves the roster as it was.
+    pub(super) fn note_vain_removal(&mut self, action: &Action, known_epoch: u64, why: Reason) {
+        if let Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user) = action
+            && why == Reason::UnknownTarget
+            && !self.roster.has_changed_since(Subject::Removal(*user), known_epoch)
+        {
+            self.changed.push(Subject::Removal(*user));
+        }
+    }
+
     /// Gives a user, new or not, its role.
     pub(super) fn give_role(&mut self, user: UserId, role: Role) {
         match self.roster.role(user) {

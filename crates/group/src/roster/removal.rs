@@ -71,6 +71,12 @@ impl Roster {
         Ok(self.by_own_wish(revocation.user(), removal))
     }
 
+    /// The epoch and the date of the user's leave, while a link from before it could bring the user back.
+    pub fn leave_of(&self, user: UserId) -> Option<(u64, u64)> {
+        let unix_s = self.fifth()?.leavers.get(&user).filter(|_| self.role(user).is_none())?;
+        Some((*self.removed_in.get(&user)?, *unix_s))
+    }
+
     fn by_own_wish(&self, user: UserId, removal: Removal) -> Removal {
         Removal { is_leaving: self.role(user) < Some(Role::Admin), ..removal }
     }
@@ -164,9 +170,14 @@ impl Draft<'_> {
             self.roster.standing.extension.iter_mut().for_each(|extension| _ = extension.names.remove(&user));
             self.roster.removed_in.insert(user, self.before.epochs);
             self.note_change(Subject::Removal(user));
+            let unix_s = self.unix_s;
             if let Some(fifth) = self.fifth() {
                 fifth.admitted_by.remove(&user);
-                _ = if removal.is_leaving { fifth.leavers.insert(user) } else { fifth.leavers.remove(&user) };
+                _ = if removal.is_leaving {
+                    fifth.leavers.insert(user, unix_s)
+                } else {
+                    fifth.leavers.remove(&user)
+                };
             }
         }
         if let Some((user, revoked)) = removal.revoked {

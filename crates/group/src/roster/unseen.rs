@@ -49,6 +49,11 @@ impl Action {
 }
 
 impl Roster {
+    /// The devices that have lost a seat, and may yet ask for their outcomes.
+    pub fn former_authors(&self) -> impl Iterator<Item = DeviceId> {
+        self.fourth().into_iter().flat_map(|fourth| fourth.formerly_unseen.keys().copied())
+    }
+
     /// Of a device that has or had a seat. `None` under rules before version 4.
     pub fn unseen_by(&self, device: DeviceId) -> Option<Unseen> {
         let fourth = self.fourth()?;

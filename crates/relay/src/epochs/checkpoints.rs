@@ -51,7 +51,7 @@ impl<H: Host> Group<'_, H> {
         rows::HORIZONS.put(store, id, &(), &horizon);
         rows::WITHHELD.delete(store, id, &());
         roster.lost_rights().for_each(|(device, lost_in)| rows::LOSSES.put(store, id, &device, &lost_in));
-        let seats = seat_rows(roster, rows::SEATS.keys(store, id));
+        let seats = seat_rows(roster, roster.former_authors().chain(rows::SEATS.keys(store, id)).collect());
         seats.iter().for_each(|(device, seat)| rows::SEATS.put(store, id, device, seat));
         roster.seats().for_each(|(_, seat)| super::seatings::note(store, seat.user, id));
 

@@ -417,9 +417,7 @@ fn five_running_copies_that_all_rotate_come_to_rest_within_a_minute() {
     assert!(world.run_within(seconds(60), is_at_rest), "the rotations still wait");
 }
 
-/// An open bug. Only rotations that wait in a row share an epoch, so each of these costs the other copies a rejoin.
 #[test]
-#[should_panic(expected = "the rotations still wait")]
 fn five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();

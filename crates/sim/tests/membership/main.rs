@@ -22,6 +22,7 @@ mod getting_in;
 mod invites;
 mod joining;
 mod keeping;
+mod leavers;
 mod link_codes;
 mod lookups;
 mod moves;

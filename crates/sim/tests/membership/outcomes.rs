@@ -4,7 +4,7 @@ use tessellate_device::membership::{self, Change, Host, Role, Status};
 use tessellate_group::{Action, CHAPTER_EPOCHS, INTENT_WINDOW_EPOCHS, Intent, Reason};
 use tessellate_sim::{Dev, Fate, Message, World};
 use tessellate_wire::device::{Request, ToRelay};
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::chapters::reach_chapter;
 use crate::devices::revoke;
@@ -329,4 +329,73 @@ fn a_senseless_call_is_turned_down_and_starts_nothing() {
         assert!(is_invalid(world.act(ann, |core| core.with_membership(create)).err()));
     }
     assert_eq!(world.device(ann).membership().changes().count(), 1, "only the creation is listed");
+}
+
+/// Bob's name is committed while he hears nothing, and he goes away.
+fn with_a_name_unseen(role: Role) -> (World, [Dev; 2], GroupId, membership::ChangeId) {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[cat]);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role });
+    world.run_until("Bob joins", |world| world.is_member(bob, group));
+    world.run_for(seconds(5));
+    world.tamper(move |packet| if packet.to == bob.into() { Fate::Drop } else { Fate::Deliver });
+    let change = world.change(bob, group, Change::SetName { name: "Bob".into() });
+    world.run_until("it is committed", |world| world.roster(ann, group).iter().any(|it| it.name == "Bob"));
+    world.kill(bob);
+    world.stop_tampering();
+    (world, [ann, bob], group, change)
+}
+
+#[test]
+fn a_removed_viewer_learns_its_outcome_from_relays_that_were_all_refilled() {
+    let (mut world, [ann, bob], group, change) = with_a_name_unseen(Role::Viewer);
+    let removed_in = world.commit(ann, group, world.removing(bob)).epoch;
+    (0..2).for_each(|_| age(&mut world, ann, group));
+    for relay in RelayId::ALL {
+        world.wipe(relay);
+        world.start(relay);
+        world.run_until("it has recovered", |world| world.has_recovered(relay));
+        world.run_for(seconds(5));
+    }
+    world.start(bob);
+    world.await_outcome(bob, change).unwrap();
+    assert!(world.epoch(bob, group) + 1 < removed_in, "relays still had the epochs");
+}
+
+#[test]
+fn an_add_that_was_taken_back_does_not_commit_from_a_backup() {
+    let mut world = World::new(1);
+    let [ann, guest] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.set(ann, group, "key", "deleted");
+    world.save(ann, group, "key");
+    world.isolate(ann);
+    world.run_for(seconds(30));
+    let add = world.change(ann, group, world.adding(&[guest]));
+    world.run_for(seconds(2));
+    let backup = world.copy_device(ann);
+    world.kill(backup);
+    let removal = world.change(ann, group, world.removing(guest));
+    world.heal();
+    assert!(world.await_outcome(ann, add).is_err());
+    assert_eq!(world.await_outcome(ann, removal), refused(Reason::UnknownTarget));
+    world.destroy(ann);
+    world.start(backup);
+    assert_eq!(world.await_outcome(backup, add), refused(Reason::Superseded));
+}
+
+/// A known issue: the roster forgets a commit once its author has shown that it has seen it.
+#[test]
+#[should_panic(expected = "away too long to learn")]
+fn a_backup_learns_an_old_outcome_that_its_original_has_seen() {
+    let (mut world, [ann, bob], group, change) = with_a_name_unseen(Role::Editor);
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    world.start(bob);
+    world.commit(bob, group, Change::SetName { name: "Robert".into() });
+    reach_chapter(&mut world, ann, group, INTENT_WINDOW_EPOCHS / CHAPTER_EPOCHS + 1);
+    age(&mut world, ann, group);
+    world.start(backup);
+    world.await_outcome(backup, change).unwrap();
 }

@@ -357,8 +357,17 @@ fn describe(info: &DeviceInfo) -> serde_json::Value {
 }
 
 async fn revoke(session: &Session, device: DeviceId, how: &Revoking) -> anyhow::Result<()> {
-    // The device can only be taken out of groups that this one has joined.
-    session.prepare_everything().await?;
+    // The device can only be taken out of groups that this one has joined. Anyone can add the user to one whose
+    // rules are too new, and relays bring the revocation there.
+    let is_too_new = |error: &anyhow::Error| {
+        error
+            .downcast_ref::<tessellate_sdk::Error>()
+            .is_some_and(|error| error.code() == tessellate_sdk::Code::NeedsUpgrade)
+    };
+    session
+        .prepare_everything()
+        .await
+        .or_else(|error| if is_too_new(&error) { Ok(()) } else { Err(error) })?;
     let revoked = || session.client.devices().map(|all| all.into_iter().filter(|info| info.is_revoked));
     let earlier: Vec<_> = revoked()?.map(|info| info.device).filter(|earlier| *earlier != device).collect();
     let ended = session.confirm(session.client.revoke_device_with(device, how)?).await;

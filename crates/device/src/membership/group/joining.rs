@@ -326,6 +326,10 @@ impl Group {
         let is_within = |since: Option<u64>, limit| {
             since.is_some_and(|since| date.is_none_or(|unix_s| unix_s.saturating_sub(since) < limit))
         };
+        let stale = link
+            .as_ref()
+            .map(|(way, _)| *way)
+            .filter(|way| self.would_undo_a_leave(context, *way) == Some(true));
         let (seeking, guests) = (self.seeking.get_or_insert_default(), &mut self.guests);
         let is_invited = is_within(
             self.summary.invited_unix_s,
@@ -357,7 +361,11 @@ impl Group {
         let move_at = seeking.wants_second_opinion.then_some(*context.next_move_for_welcome);
         let retry_at =
             (is_keen || is_invited).then(|| move_at.into_iter().fold(seeking.retry.at(), Time::min));
-        let (way, reason) = match guests.let_in(context, seeking.is_denial_informed) {
+        let verdict = match stale {
+            Some(way) => Err((way, Reason::Superseded)),
+            None => guests.let_in(context, seeking.is_denial_informed),
+        };
+        let (way, reason) = match verdict {
             Ok(deadline) => return deadline.into_iter().chain(retry_at).min(),
             Err(dead) => dead,
         };
@@ -367,7 +375,7 @@ impl Group {
         seeking.withdraw_knock(context.host, group);
         seeking.start_over();
         match (way, reason) {
-            (Way::Link(wish), Reason::Superseded) => {
+            (Way::Link(wish), Reason::Superseded) if stale.is_none() => {
                 self.end_wish(context, wish, Part::Refused(Refused(LINK_IS_OLDER.into())))
             }
             (Way::Link(wish), _) => self.end_wish(context, wish, Part::Refused(reason.into())),

@@ -4,12 +4,14 @@
 //! undo. So an intent may name the epoch of its signing, and the roster takes over from there.
 
 use bytes::Bytes;
-use tessellate_group::{Action, Outcome, Reason, Role, Roster, Subject, Transition};
-use tessellate_wire::{Map, UserId};
+use tessellate_group::{Action, Intent, Outcome, Reason, Role, Roster, Subject, Transition};
+use tessellate_wire::{DeviceId, Map, UserId};
 
+use super::guest::Way;
 use super::{Context, Goal, Group};
-use crate::membership::Refused;
 use crate::membership::refused::AWAY_TOO_LONG;
+use crate::membership::{Host, Refused};
+use crate::rows::Table;
 
 impl Group {
     /// Takes in what the epoch just entered means for each wish. Returns the outcomes that it gave them, by their ids.
@@ -41,6 +43,8 @@ impl Group {
                 context.changes.note_ended_invites(change, &epoch.ended_links);
             }
         }
+        let met = self.rotations_met_by_a_copy(device, epoch);
+        outcomes.extend(met.into_iter().map(|id| (id, Outcome::Committed { left_out: Vec::new() })));
         for id in self.wish_ids(|wish| wish.intent.is_none() || wish.goal.is_new_link()) {
             let (group, Some(wish)) = (self.id(), self.wishes.get_mut(&id)) else { continue };
             let subjects = wish.goal.gives_way_to(user);
@@ -63,6 +67,45 @@ impl Group {
             }
         }
         outcomes
+    }
+
+    /// Keys that any copy of the device has drawn since the app asked shut out whoever had a store by then.
+    /// A rotation for each copy would leave the others behind each time, until the user's allowance is spent.
+    fn rotations_met_by_a_copy(&mut self, device: DeviceId, epoch: &Transition) -> Vec<u64> {
+        let is_decided = |intent: &Intent| epoch.outcomes.iter().any(|(id, _)| *id == intent.id());
+        let rotations = self.wish_ids(|wish| matches!(wish.goal, Goal::Rotate));
+        let Some(first) = rotations.first() else { return Vec::new() };
+        let decided =
+            self.wishes.range(first..).rfind(|(_, wish)| wish.intent.as_ref().is_some_and(is_decided));
+        if let Some((&last, _)) = decided {
+            for (_, wish) in self.wishes.range_mut(..=last).filter(|(id, _)| rotations.contains(id)) {
+                wish.asked_before.get_or_insert(epoch.epoch);
+            }
+        }
+        let committed = epoch.effects.iter().zip(&epoch.outcomes).filter(|(effect, (_, outcome))| {
+            effect.author == device && matches!(outcome, Outcome::Committed { .. })
+        });
+        let drawn_in = committed.filter_map(|(effect, _)| effect.rotation_of).max();
+        self.wish_ids(|wish| wish.asked_before.is_some() && wish.asked_before <= drawn_in)
+    }
+
+    /// The joins that waited for this leave were asked for knowing of it.
+    pub(super) fn rebase_joins_after(&mut self, host: &mut dyn Host, leave: u64) {
+        let (group, epoch) = (self.id(), self.info().epoch);
+        for (id, wish) in
+            self.wishes.range_mut(leave..).filter(|(_, wish)| matches!(wish.goal, Goal::Join(_)))
+        {
+            wish.known_epoch = epoch;
+            host.rows_mut().put(Table::Wishes.of(&(group, *id)), wish);
+        }
+    }
+
+    /// Whether the user has left since the app asked to join. A device outside the group can tell only by the dates.
+    pub(super) fn would_undo_a_leave(&self, context: &Context, way: Way) -> Option<bool> {
+        let Way::Link(id) = way else { return None };
+        let (wish, guest) = (self.wishes.get(&id)?, self.guests.get(way)?.replica.as_ref()?);
+        let (epoch, unix_s) = guest.member.roster().leave_of(context.account.identity().user())?;
+        Some(wish.known_epoch < epoch && context.changes.ledger.get(wish.change?)?.asked_unix_s < unix_s)
     }
 
     pub(super) fn is_member_as_other(&self, user: UserId, role: Role) -> bool {

@@ -62,6 +62,9 @@ pub(in crate::membership) struct Wish {
     /// Drawn when the app asks, so that copies of the store know each other's intents for this wish.
     #[serde(deserialize_with = "crate::rows::or_default")]
     request: Option<StreamId>,
+    /// The newest epoch that the app knew of when it asked. For a join, that includes a leave which it follows.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub(super) known_epoch: u64,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// What the outbox calls the record.
@@ -75,6 +78,9 @@ pub(in crate::membership) struct Wish {
     /// Of a rotation: the later ones that had been asked for when it was signed. Its keys are new enough for them.
     #[serde(skip)]
     pub(super) also_serves: Vec<u64>,
+    /// Of a rotation: an epoch that is known to have begun after the app asked, since it decided a later intent.
+    #[serde(skip)]
+    pub(super) asked_before: Option<u64>,
 }
 
 impl Goal {
@@ -101,11 +107,13 @@ impl Group {
             record: None,
             remakes: 0,
             request: Some(StreamId(random_bytes(context.host.rng()))),
+            known_epoch: self.info().epoch,
             intent: None,
             digest: None,
             is_posted: false,
             is_saved: false,
             also_serves: Vec::new(),
+            asked_before: None,
         };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.summary.info.is_leaving |= wish.is_leave();
@@ -406,6 +414,7 @@ impl Group {
             .unwrap_or(part);
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
+            self.rebase_joins_after(context.host, id);
         }
         wish.withdraw(context.host, self.id());
         context.host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));

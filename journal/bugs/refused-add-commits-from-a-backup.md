@@ -1,0 +1,14 @@
+# An add that was taken back committed from a backup
+
+**Found by** a model tester, before the release of 0.7.0.
+
+**How it showed.** Offline, an admin added a guest, made a backup and removed the guest. Both changes were refused. The restored backup committed the add, and the guest read the board.
+
+**Cause.** The device refused the overtaken add without signing it, and the removal of a user who is no member left no trace.
+
+**Fix.** Such a removal supersedes the unsigned adds of every device that enters its epoch. That changes no roster, so it works under any rules.
+A backup that skips the epoch for a checkpoint, which takes 90 days, learns nothing of it. It refuses the add only if it is over 256 epochs behind.
+
+**Test.** `an_add_that_was_taken_back_does_not_commit_from_a_backup`.
+
+**Cost.** None.
