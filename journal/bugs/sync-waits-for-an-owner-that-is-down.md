@@ -23,4 +23,4 @@ Now it does, until that node next sends anything about epochs. A node that start
 
 Tests: `a_removal_does_not_wait_for_an_owner_that_has_just_stopped`, and `nor_do_edits_at_a_relay_that_says_it_stops_and_is_back_before_the_commit` for a quick return.
 
-In the script the removal now takes 0.44 s. The sync after it still waits its 0.7 s for a fifth witness, which is not traced. The old test timed both, and stays expected to fail as `nor_does_a_sync_that_follows_such_a_removal`.
+In the script the removal now takes 0.44 s. The sync after it still waited, since a heartbeat's answer that the notice had overtaken made the node count as up for a moment, and a device was told so. Such an answer is now ignored.

@@ -347,6 +347,9 @@ impl Peers {
         let is_back = !peer.is_up && peer.answered_at != Time::default();
         // The notice may have overtaken this answer.
         peer.stopped_at.take_if(|at| *at < Time(sent_us));
+        if peer.stopped_at.is_some() {
+            return false;
+        }
         let took = now - Time(sent_us);
         let sample = took.min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };

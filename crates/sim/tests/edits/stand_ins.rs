@@ -178,19 +178,6 @@ fn a_sync_does_not_wait_for_an_owner_that_is_down() {
 
 #[test]
 fn a_removal_does_not_wait_for_an_owner_that_has_just_stopped() {
-    let mut world = World::new(89_000_002);
-    let ([ann, bob], group) = team(&mut world);
-    world.terminate(world.federation().owner(relay(4), group.shard()));
-    world.run_for(ms(250));
-    let (began, user) = (world.now(), world.user(bob));
-    world.commit(ann, group, Change::Remove { user });
-    assert!(world.now() - began < ms(600), "it took {:?}", world.now() - began);
-}
-
-/// A known issue. The sync waits for the node as for one that may only be late.
-#[test]
-#[should_panic(expected = "just after the stop")]
-fn nor_does_a_sync_that_follows_such_a_removal() {
     for (rest, when) in [(ms(2000), "long after"), (ms(250), "just after")] {
         let mut world = World::new(89_000_002);
         let ([ann, bob], group) = team(&mut world);
