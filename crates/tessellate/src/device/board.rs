@@ -191,6 +191,7 @@ async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow::Re
     let cannot_tell = |cause: anyhow::Error| {
         anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
     };
+    session.check_exists(board_id).await?;
     let (board, is_read) = match session.read_board(board_id).await.map_err(as_unconfirmed) {
         Ok(Some(read)) => read,
         Ok(None) => return postpone(session.not_confirmed()?.into()),

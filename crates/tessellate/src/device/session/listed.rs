@@ -6,8 +6,9 @@ use tokio::time::sleep;
 use super::{POLL_INTERVAL, Session};
 
 impl Session {
+    /// For a command that edits. A reader may be waiting for the board.
     /// Fails only if the group's synced list lacks the board. Other faults are left to the command.
-    pub(super) async fn check_exists(&self, id: BoardId) -> anyhow::Result<()> {
+    pub async fn check_exists(&self, id: BoardId) -> anyhow::Result<()> {
         // No list has the boards of subdocuments.
         if id.is_first() || id.key.0[0] == BoardKey::INDEX.0[0] {
             return Ok(());

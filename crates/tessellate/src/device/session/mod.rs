@@ -81,7 +81,6 @@ impl Session {
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
     /// Also says whether that has ended. `None` if the device cannot tell by the deadline whether it is in the group.
     pub async fn read_board(&self, id: BoardId) -> anyhow::Result<Option<(Board, bool)>> {
-        self.check_exists(id).await?;
         let board = self.open_board(id)?;
         if !self.knows_standing(board.group()).await? {
             return Ok(None);
@@ -92,6 +91,7 @@ impl Session {
 
     /// [`Session::read_board`] for a change that cannot be postponed.
     pub async fn prepare_board(&self, id: BoardId) -> anyhow::Result<Board> {
+        self.check_exists(id).await?;
         Ok(self.read_board(id).await?.ok_or_else(|| self.cannot_tell())?.0)
     }
 
@@ -148,7 +148,6 @@ impl Session {
         id: BoardId,
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.check_exists(id).await?;
         let board = self.open_board(id)?;
         print_own_copy(self.sync_board(&board).await, || print(&board))
     }
