@@ -23,7 +23,8 @@ The same happened after 256 changes with whole relays down, which the guarantees
 | Relays sign for no edit whose epoch they lack | Every receipt would then race the epoch, and a lone relay would stop passing edits on. |
 
 **Wrong guess.** The first version forgot with each session that its relay lacked epochs. After a move a device seals before the new relay has named its epoch, so the edit was saved at the second relay that it tried.
-That haste remained for a device that had a majority moments ago and had met no such relay yet. It now waits for the epoch if the new relay has said that it is cut off, which costs a round trip. `a_device_that_has_just_had_a_majority_carries_epochs_to_two_stale_relays_ahead_of_its_edit` plays that.
+That haste remains for a device that had a majority moments ago and has met no such relay yet. It carries the epochs a round trip after the edit.
+We tried to have an edit saved in that gap, by dropping the two relays' heads for 30 s, and it was not. `a_device_that_has_just_had_a_majority_carries_epochs_to_two_stale_relays_ahead_of_its_edit` plays that.
 
 **Tests.** `crates/sim/tests/edits/stale_relays.rs`, and `an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key`.
 

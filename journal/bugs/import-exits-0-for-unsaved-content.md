@@ -12,3 +12,5 @@ We chose an edit over a wait in the command, since an edit is stored. So it outl
 **Test.** `an_import_of_what_only_this_device_has_read_is_saved_only_with_that`, in `crates/sim/tests/edits/unsafe_work/premises.rs`.
 
 **Cost.** One record of about 160 bytes, if the board has merged something that no round of witnesses has confirmed. The SDK's `import` and `restore_version` may now return an edit where they returned `None`.
+
+**Not for a provider's document.** Its `saved` speaks of this device's work, and does not wait for another's unsaved edit that a preloaded document has too. Most such documents are caches, so the empty edit would give a mere reader unsaved work offline, and refused work after a removal.

@@ -176,9 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
             download.restart();
             context.agenda.touch(*topic);
         }
-        let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S)
-            // A relay that is cut off may lack epochs, which must get there ahead of the edits.
-            && context.link.reachable().len() >= MAJORITY;
+        let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
         self.subscribe_afresh(shards, is_handover);
         let context = &mut self.core.context;
         context.calendar.handle_connected();

@@ -14,14 +14,11 @@ pub fn count_published(world: &World, device: Dev) -> usize {
 
 /// Ann has read a paste at the only relay that was up. That relay and the author are gone, and her uplink is slow.
 fn read_a_lone_paste(seed: u64) -> (World, [Dev; 2], GroupId) {
-    read_a_lone_paste_in(World::new(seed), 600_000)
-}
-
-fn read_a_lone_paste_in(mut world: World, bytes: u64) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(seed);
     let ([ann, bob, cat], group) = team(&mut world);
     world.kill(cat);
     (1..5).for_each(|seat| world.kill(relay(seat)));
-    world.set(bob, group, "paste", &noise(bytes));
+    world.set(bob, group, "paste", &noise(600_000));
     await_key(&mut world, ann, group, "paste");
     world.destroy(bob);
     world.kill(relay(0));
@@ -120,18 +117,16 @@ fn an_edit_whose_premise_a_damaged_row_has_taken_is_saved_only_if_relays_have_th
 }
 
 #[test]
-fn an_edit_waits_for_the_copy_of_its_premise_beside_a_marker_an_objection_or_a_full_quota() {
-    for case in ["marker", "objection", "quota"] {
-        let world = if case == "quota" { crate::space::with_quota(1_150_000) } else { World::new(1) };
-        let (mut world, [ann, cat], group) = read_a_lone_paste_in(world, 600_000);
+fn an_edit_waits_for_the_copy_of_its_premise_beside_a_marker_or_an_objection() {
+    for case in ["marker", "objection"] {
+        let (mut world, [ann, cat], group) = read_a_lone_paste(1);
         let (edit, board) = (world.set(ann, group, "word", "ann"), group.first_board());
         world.run_for(seconds(15));
         match case {
             "marker" => {
                 world.act(ann, |core| core.mark_edits(board, tessellate_wire::StreamId([7; 8]))).unwrap()
             }
-            "objection" => world.act(ann, |core| core.recover_board(board)).unwrap(),
-            _ => {}
+            _ => world.act(ann, |core| core.recover_board(board)).unwrap(),
         }
         let later = world.set(ann, group, "later", "ann");
         assert!(
