@@ -174,7 +174,7 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 | Access | Apps have no call for `accept_newest_rules`, so a device that never returns keeps its group under version 4. | Devices of both releases while a group takes up version 5, concurrent revocations with `--keep`, pardons after restarts, and anything past the monthly allowance |
 | Deleted content | Renew soon after a deletion while a link is open, and tell admins which absent writer holds up trimming. | An offline edit and then an offline add, now that an add waits for more |
 | Versions | Bind deletions to admins, object to a wrong snapshot automatically, and hold files that were named early. | `saveVersion` beside another call, a removal that races a restore, and a former member's objection after a move |
-| Unsaved work | | A rebuild, a marker or a full quota while an edit waits for its copy, and a store of 0.6 with a closed gate |
+| Unsaved work | | A rebuild while an edit waits for its copy, and a store of 0.6 with a closed gate |
 | Syncing | Have witnesses sign the federation's features, and leave a relay that drops promises. | Many more fresh seeds, and the order in which a device tries relays |
 | The package | Make `once` the only way to define a call. | Tiptap, BlockNote, Lexical's links, typing during a restore, two providers with subdocuments, `whenLoaded` offline, and Firefox with a broken list and a full quota |
 | Overload | Report slow disks to devices. | The whole peak, and the cases of overload three times each on the final code |

@@ -1,6 +1,6 @@
 # Where only one relay could store, two kinds of edit were not passed on
 
-**Found by** a model tester, on 0.4.0 too. **Edits of over 16 MiB still wait.**
+**Found by** a model tester, on 0.4.0 too.
 
 | How it showed | Cause | State |
 |---|---|---|
@@ -25,3 +25,5 @@ If it lost its disk instead, syncs passed and the board got no snapshot. Readers
 
 We kept the fix. The old stall came in every spell with one relay and a large edit. The new one takes the same spell, an author who leaves, and a failure of that very relay while the blob is copied.
 A mark on early records would end it, but their author would then have to seal them anew. `four_relays_sync_a_board_whose_early_edit_has_its_blob_only_at_the_fifth` is expected to fail.
+
+**Since then** large edits travel as fragments in the board's own log, and both tests pass. The wait is left only for blobs of release 0.5, and [cannot be ended](../../docs/guarantees.md#what-cannot-hold): a sync that passed over the blob [gave a wrong answer](majority-edit-behind-scarce-blob.md).

@@ -194,3 +194,15 @@ fn one_relay_charges_a_directorys_record_once() {
     assert!(tries.get() > 20, "{} tries", tries.get());
     assert!(!before.is_empty() && before == after, "her allowance was charged again");
 }
+
+#[test]
+#[should_panic(expected = "it was stored again")]
+fn one_relay_stores_an_unsaved_edit_once_although_its_author_restarts() {
+    let (mut world, [ann, _], group) = with_one_relay(false);
+    world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(5));
+    let taken = records_taken(&world, group);
+    world.restart(ann);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(records_taken(&world, group), taken, "it was stored again");
+}

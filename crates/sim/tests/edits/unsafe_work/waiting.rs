@@ -137,6 +137,16 @@ fn a_wait_ends_although_uploads_always_overlap() {
 
 #[test]
 fn a_removed_backup_finds_the_postponed_edit_that_its_original_made_beside_two_relays() {
+    find_postponed_edit_made_beside(2);
+}
+
+#[test]
+#[should_panic(expected = "a saved edit is not found")]
+fn so_it_does_with_one_that_was_made_beside_one_relay() {
+    find_postponed_edit_made_beside(1);
+}
+
+fn find_postponed_edit_made_beside(relays: usize) {
     use tessellate_device::{KeyEdit, Postponed};
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
@@ -146,11 +156,12 @@ fn a_removed_backup_finds_the_postponed_edit_that_its_original_made_beside_two_r
     world.run_for(seconds(1));
     let backup = world.copy_device(bob);
     world.kill(backup);
-    (2..5).for_each(|seat| world.kill(tessellate_sim::relay(seat)));
+    (relays..5).for_each(|seat| world.kill(tessellate_sim::relay(seat)));
     world.restart(bob);
     world.open(bob, board);
     world.run_for(seconds(30));
     world.act(bob, |core| core.make_postponed(board, &ready)).unwrap();
+    (relays..2).for_each(|seat| world.start(tessellate_sim::relay(seat)));
     world.run_until("it is saved", |world| !world.device(bob).has_waiting_work());
     world.destroy(bob);
     (2..5).for_each(|seat| world.start(tessellate_sim::relay(seat)));
@@ -162,7 +173,11 @@ fn a_removed_backup_finds_the_postponed_edit_that_its_original_made_beside_two_r
     let markers = world.act(backup, |core| core.ask_about_postponed(board, &ready)).unwrap();
     world.run_for(seconds(5));
     assert_eq!(markers.len(), 1);
-    assert_eq!(world.act(backup, |core| core.found_markers(board, &markers)), Some(markers.clone()));
+    assert_eq!(
+        world.act(backup, |core| core.found_markers(board, &markers)),
+        Some(markers.clone()),
+        "a saved edit is not found"
+    );
 }
 
 #[test]
