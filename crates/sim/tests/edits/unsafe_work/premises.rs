@@ -14,6 +14,10 @@ pub fn count_published(world: &World, device: Dev) -> usize {
 
 /// Ann has read a paste at the only relay that was up. That relay and the author are gone, and her uplink is slow.
 fn read_a_lone_paste(seed: u64) -> (World, [Dev; 2], GroupId) {
+    read_a_lone_paste_and(seed, |_| {})
+}
+
+fn read_a_lone_paste_and(seed: u64, before_relay_ends: fn(&mut World)) -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob, cat], group) = team(&mut world);
     world.kill(cat);
@@ -21,6 +25,7 @@ fn read_a_lone_paste(seed: u64) -> (World, [Dev; 2], GroupId) {
     world.set(bob, group, "paste", &noise(600_000));
     await_key(&mut world, ann, group, "paste");
     world.destroy(bob);
+    before_relay_ends(&mut world);
     world.kill(relay(0));
     world.narrow(ann, 128, 10_000);
     (1..5).for_each(|seat| world.start(relay(seat)));
@@ -91,7 +96,8 @@ fn typists_who_get_no_witnesses_publish_a_paste_once_each_at_most() {
 #[test]
 fn an_edit_whose_premise_a_damaged_row_has_taken_is_saved_only_if_relays_have_that() {
     for does_relay_return in [false, true] {
-        let (mut world, [ann, cat], group) = read_a_lone_paste(1);
+        // A relay passes records on before its disk has them.
+        let (mut world, [ann, cat], group) = read_a_lone_paste_and(1, |world| world.run_for(seconds(1)));
         world.isolate(ann);
         let edit = world.set(ann, group, "paste", "replaced");
         world.run_for(seconds(1));
