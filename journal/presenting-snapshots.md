@@ -24,6 +24,20 @@ Only an admin may present. An editor could otherwise name an old epoch, and have
 - Changes of links go out in order, so revoking an old link would have waited for a new one's snapshot, now without a limit. It goes ahead.
 - A sharer that lacks a key which a reset has skipped never syncs. It shares if it knows of no deletion, since two scripts showed that the add may be what brings the key back.
 
+## Keeping it hidden
+
+At first each presented snapshot hid its own records, for as long as it was listed. Three things took one off the list: the limit of 64, a new round, and a replacement that a refilled relay never saw. The rest filled the quota.
+
+| Option | Verdict |
+|---|---|
+| A row of its own for what is hidden from whom | Peers would need a new message and proof for it. The notice and its endorsements are that proof already. |
+| Hide every record from before a user's joining that any snapshot covers | It needs no memory. But a member who joined without a renewal could never undo a wrong snapshot. |
+| Keep every presented snapshot, outside the quota | The disk has no bound then. |
+| The replacing snapshot takes over the users, and the earliest notice stays as proof | Built. A board has one presented blob, and two notices matter. |
+
+So a newcomer may have to load a later presented snapshot, and trusts an admin for that too until an earlier writer confirms. A device therefore no longer compares a presentation's epoch with its own joining.
+A replaced blob waits out the grace period, since a confirmation of it may be on its way. A relay that has freed it takes no such confirmation, and keeps the records.
+
 ## Wrong guesses and numbers
 
 All times are simulated. Each share now begins with a fresh sync. Run before the fold, that took an add with one failed relay to 2.24 s, against a limit of 2.2 s.
@@ -35,7 +49,7 @@ A space of 80 boards with an absent writer took over 15 s when four boards were 
 
 - Every add and link needs a majority before it is signed, and costs a round of witnesses and a question for the group's boards. An admin downloads each board that it has never opened.
 - A board whose fold cannot succeed, or whose group has no room for a snapshot, cannot be shared while it has deleted content.
-- A board is not trimmed while its only earlier second writer stays away, although newcomers write. Each share after a deletion then adds a snapshot that counts against the quota. Making that writer a viewer ends it.
+- A board is not trimmed while its only earlier second writer stays away, although newcomers write, until its group is full. Making that writer a viewer ends it.
 - A newcomer trusts its inviter for the board's past. One with release 0.6 reads nothing until the snapshot is confirmed.
 
 ## What still fails open

@@ -46,7 +46,7 @@ pub(super) struct Choice {
 /// Who stands behind a snapshot. Any but the best is a last resort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Backing {
-    /// An admin has presented it before this user joined, and nobody has confirmed it.
+    /// An admin has presented it, and nobody has confirmed it.
     Inviter,
     /// It may be from when nobody else could write.
     OneUser,
@@ -281,8 +281,8 @@ impl Offers {
             if known.is_none_or(|index| is_doubtful(&choices[index]))
                 && could_write(core, board, header)
                 && is_wanted(notice)
-                && let Some(inputs) = &notice.inputs
-                && core.membership.joined(&mut core.context, board.group) > Some(inputs.epoch)
+                // Its own epoch may be later than the joining, if it has replaced the one that this user started from.
+                && core.membership.joined(&mut core.context, board.group) > Some(0)
             {
                 let statement =
                     Endorsement { board, snapshot: SnapshotNotice::presented_digest(notice.digest()) };

@@ -139,7 +139,7 @@ impl Renewing {
             let wait =
                 context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
             let is_overdue = is_hurried
-                || share.has_awaited_confirmation
+                || share.has_awaited_confirmation && is_presented
                 || context.is_due(topic, *self.proposed_at.get_or_insert(now) + wait);
             return has_read_all && is_overdue && (is_presented || !snapshotting.is_busy());
         }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
-use tessellate_wire::record::Kind;
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Refusal, Set, Shards, Topic};
 
 use super::cursor::{Arrival, Cursor, Relation};
@@ -35,6 +35,8 @@ enum Stored {
     /// Up to these heads. They go further than the stored cursor, which witnesses have confirmed.
     NoNews(Heads),
     News,
+    /// No news up to these heads either, but edits that a copy of this device may have made.
+    OwnEdits(Heads),
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ struct Peek {
     must_subscribe: bool,
     /// The page that is on its way may be older than the target.
     is_page_stale: bool,
+    has_own_edits: bool,
     pages: u32,
     fetch: Exchange,
 }
@@ -142,7 +145,7 @@ impl News {
         let stored = context.rows.get(&Table::News.of_board(board));
         let looked_at = match stored {
             Some(Stored::News) => return self.tell(context, board),
-            Some(Stored::NoNews(heads)) => heads,
+            Some(Stored::NoNews(heads) | Stored::OwnEdits(heads)) => heads,
             None if heads.is_none_or(|heads| !heads.is_empty()) && is_untouched(&context.rows, board) => {
                 return self.tell(context, board);
             }
@@ -198,7 +201,12 @@ impl News {
         // The own relay has sent other records than a witness holds, so it may be lying to a reader too.
         let is_contradicted =
             peek.target.iter().any(|&(log, head)| peek.cursor.relation(log, head) == Relation::Conflicts);
-        if is_contradicted || has_unseen_edit(&context.rows, own, board, &arrivals) {
+        peek.has_own_edits |=
+            matches!(context.rows.get(&Table::News.of_board(board)), Some(Stored::OwnEdits(_)))
+                || has_unseen_edit(&context.rows, board, &arrivals, |it| {
+                    it.author == own && it.stream != context.stream
+                });
+        if is_contradicted || has_unseen_edit(&context.rows, board, &arrivals, |it| it.author != own) {
             News::note_read(&mut context.rows, board, None);
             self.tell(context, board);
         } else if !do_all_fit || is_withheld {
@@ -207,6 +215,8 @@ impl News {
         } else if is_short {
             context.agenda.touch(Topic::Board(board));
             return false;
+        } else if peek.has_own_edits && !has_news(&context.rows, board) {
+            context.rows.put(Table::News.of_board(board), &Stored::OwnEdits(peek.cursor.heads()));
         } else {
             News::note_read(&mut context.rows, board, Some(peek.cursor.heads()));
         }
@@ -269,6 +279,7 @@ impl Peek {
             must_subscribe,
             is_page_stale,
             pages,
+            has_own_edits: false,
             unread: None,
             fetch: Exchange::for_page(),
         }
@@ -284,6 +295,12 @@ pub(crate) fn is_untouched<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
     TOUCHED.iter().all(|table| rows.keys(&table.of_board(board)).is_empty())
 }
 
+/// Whether the stored board has every edit that the device knows of.
+pub(crate) fn is_read_through<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+    matches!(rows.get(&Table::News.of_board(board)), None | Some(Stored::NoNews(_)))
+        && !is_untouched(rows, board)
+}
+
 pub(crate) fn touched_boards<S: Store>(rows: &Rows<S>, group: GroupId) -> BTreeSet<BoardId> {
     TOUCHED.iter().flat_map(|table| rows.boards_in(*table, group)).collect()
 }
@@ -297,11 +314,16 @@ fn is_passed(cursor: &Cursor, &(log, head): &(LogId, Head)) -> bool {
     cursor.relation(log, head).is_covered() || cursor.logs_with(head).next().is_some()
 }
 
-fn has_unseen_edit<S: Store>(rows: &Rows<S>, own: DeviceId, board: BoardId, arrivals: &[Arrival]) -> bool {
+fn has_unseen_edit<S: Store>(
+    rows: &Rows<S>,
+    board: BoardId,
+    arrivals: &[Arrival],
+    counts: impl Fn(&Header) -> bool,
+) -> bool {
     let authored = arrivals.iter().filter_map(|arrival| parse_authored(&arrival.record));
-    let foreign = authored.filter(|record| record.header.kind == Kind::Edit && record.header.author != own);
+    let counted = authored.filter(|record| record.header.kind == Kind::Edit && counts(&record.header));
     let mut merged = None;
-    foreign.filter_map(|record| edits_of(&record)).any(|edits| {
+    counted.filter_map(|record| edits_of(&record)).any(|edits| {
         let merged = merged.get_or_insert_with(|| stored_streams(rows, board));
         merged.get(&(edits.first.author, edits.first.stream)) < Some(&edits.sequences().end)
     })

@@ -16,7 +16,7 @@ use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::reading::exchange::Exchange;
 use crate::reading::holdings::Poll;
 use crate::reading::listed::Listed;
-use crate::reading::news::{FIRST_PAGE_BYTES, has_news, is_untouched};
+use crate::reading::news::{FIRST_PAGE_BYTES, has_news, is_read_through, is_untouched};
 use crate::timers::HEAD_START;
 use crate::{Document, Store};
 
@@ -91,7 +91,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Call it before the board's news are forgotten. It may be closed again before it has read them.
     pub(in crate::device) fn note_shown(&mut self, id: BoardId) {
         let context = &mut self.core.context;
-        if !id.is_first() && is_known_unread(&context.rows, id) {
+        if !id.is_first() && !is_read_through(&context.rows, id) {
             Listed::change(&mut context.rows, id, |listed| listed.unchecked = listed.listed_by);
         }
         self.spaces.checks.awaited = Some((id, context.now() + HEAD_START));

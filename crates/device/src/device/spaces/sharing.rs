@@ -14,7 +14,7 @@ use crate::board::{can_present, has_residue};
 use crate::device::backstage::{AT_ONCE, HURRIED_AT_ONCE};
 use crate::reading::listed::Listed;
 use crate::reading::lists::Lists;
-use crate::reading::news::{boards_with_news, is_untouched, touched_boards};
+use crate::reading::news::{is_read_through, is_untouched, touched_boards};
 use crate::rows::Table;
 use crate::timers::SHARED_WITHIN;
 use crate::{Document, Store};
@@ -105,10 +105,10 @@ impl<S: Store, D: Document> Device<S, D> {
             return Vec::new();
         }
         let rows = &self.core.context.rows;
-        let (stored, unread) =
-            (BTreeSet::from_iter(rows.boards_in(Table::Residue, group)), boards_with_news(rows, group));
-        let may_have_residue =
-            |id: &BoardId| unread.contains(id) || self.boards.contains_key(id) || has_residue(rows, *id);
+        let stored = BTreeSet::from_iter(rows.boards_in(Table::Residue, group));
+        let may_have_residue = |id: &BoardId| {
+            self.boards.contains_key(id) || has_residue(rows, *id) || !is_read_through(rows, *id)
+        };
         let proven = Listed::of_group(rows, group).into_iter().filter(|(_, listed)| listed.is_proven);
         let mut all = touched_boards(rows, group);
         all.extend(proven.map(|(id, _)| id).chain(stored.iter().copied()).chain([group.index()]));

@@ -30,7 +30,7 @@ pub struct History {
     joined: Map<DeviceId, u64>,
     /// On the removed attachments that [versions](super::versions) keep.
     pub holds: Vec<Hold>,
-    /// The author and epoch of each snapshot that is only [presented](super::presented).
+    /// The author and hiding epoch of each snapshot that is only [presented](super::presented).
     pub presenters: Vec<(DeviceId, u64)>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
@@ -189,13 +189,13 @@ impl<S: Store> Shared<S> {
     /// may stand only because a later one is unconfirmed, or has other names for a liar's stories.
     pub(in crate::owner) fn notices_for(&mut self, device: DeviceId, topic: Topic) -> Records {
         let Topic::Board(board) = topic else { return self.snapshot_notices(&topic) };
-        if !self.topic(&topic).has_branches() && self.history(board).presenters.is_empty() {
+        if !self.topic(&topic).has_branches() && self.history(board).curtains_of(device).next().is_none() {
             return self.snapshot_notices(&topic);
         }
         let (snapshots, joined) = (self.snapshots_of(board), self.history(board).joined(device));
         let mut offered = self.on_offer(&topic, &snapshots);
         let presented = snapshots.presented(&self.topic(&topic).logs);
-        offered.extend(presented.into_iter().filter(|one| one.epoch() < joined));
+        offered.extend(presented.into_iter().filter(|one| snapshots.hiding_epoch(one) < joined));
         offered.retain(|one| !self.is_hidden(device, board, one.notice.blob));
         offered.into_iter().flat_map(|one| &one.records).collect()
     }
@@ -223,12 +223,14 @@ impl<S: Store> Shared<S> {
         snapshots.0.iter().filter(is_fresh).map(curtain).collect()
     }
 
-    fn curtain_of_presented(&self, presented: &Snapshot, snapshots: &Snapshots) -> Curtain {
-        let replaced = snapshots.0.iter().filter(|old| presented.replaces(old)).map(|old| old.notice.blob);
+    /// Of a snapshot that trims nothing. It hides an earlier one of any round.
+    fn curtain_without_trim(&self, start: &Snapshot, snapshots: &Snapshots) -> Curtain {
+        let is_earlier = |old: &&Snapshot| start.replaces(old) || start.includes(old) && !old.includes(start);
+        let earlier = snapshots.0.iter().filter(is_earlier).map(|old| old.notice.blob);
         let is_no_snapshot = |blob: &BlobId| snapshots.0.iter().all(|one| one.notice.blob != *blob);
-        let released = presented.notice.releases.iter().copied().filter(is_no_snapshot);
-        let blobs = replaced.chain(released).filter(|blob| *blob != presented.notice.blob).collect();
-        Curtain { epoch: presented.epoch(), covers: presented.covers().clone(), blobs }
+        let released = start.notice.releases.iter().copied().filter(is_no_snapshot);
+        let blobs = earlier.chain(released).filter(|blob| *blob != start.notice.blob).collect();
+        Curtain { epoch: snapshots.hiding_epoch(start), covers: start.covers().clone(), blobs }
     }
 
     /// Trims go by names, and so leave some stories as they are. Each snapshot hides its part of those for good.
@@ -273,9 +275,11 @@ impl<S: Store> Shared<S> {
             curtains.extend(self.curtains_across_stories(board, &logs, &snapshots, &retention.trims));
         } else {
             curtains.extend(self.curtains_before_trims(board, &logs, &snapshots));
+            let ahead = snapshots.standing().filter(|one| snapshots.is_ahead_of_round(one));
+            curtains.extend(ahead.map(|one| self.curtain_without_trim(one, &snapshots)));
         }
         let presented = snapshots.presented(&logs);
-        curtains.extend(presented.iter().map(|one| self.curtain_of_presented(one, &snapshots)));
+        curtains.extend(presented.iter().map(|one| self.curtain_without_trim(one, &snapshots)));
         // Writers decline such a proposal, since it may hold what was deleted before a standing snapshot.
         let is_stale = |one: &&Snapshot| {
             !one.is_confirmed
@@ -296,7 +300,8 @@ impl<S: Store> Shared<S> {
         let newest =
             snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
         history.round = newest.unwrap_or(0);
-        history.presenters = presented.iter().map(|one| (one.signers[0].0, one.epoch())).collect();
+        history.presenters =
+            presented.iter().map(|one| (one.signers[0].0, snapshots.hiding_epoch(one))).collect();
         history.holds = self.holds_of(board, &snapshots);
         for snapshot in
             snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)

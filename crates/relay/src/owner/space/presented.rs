@@ -2,17 +2,22 @@
 //!
 //! Those users start from one although no second writer has confirmed it, and get nothing that lies under it.
 //! It trims nothing, and earlier members are not offered it, so a wrong one destroys nobody's work.
+//!
+//! Nothing takes that back. Whichever snapshot replaces it takes over its users, and its notice is kept and passed on
+//! for as long as the records under it are. Only its blob is freed.
 
 use tessellate_group::{Access, Role, Roster};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
 use tessellate_wire::release::Features;
-use tessellate_wire::{BoardId, DeviceId, Set, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic, UserId};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshots::MAX_NOTICES_FROM_PEER;
 use crate::owner::shared::Shared;
+
+const MAX_REPLACED_FOR_PEER: usize = 4;
 
 pub(super) fn is_presentation(record: &[u8]) -> bool {
     Header::of(record).is_some_and(|header| header.sequence == SnapshotNotice::PRESENTS)
@@ -32,27 +37,48 @@ impl Snapshot {
         let mut records = self.records.iter().map(|record| &record[..]);
         records.find(|it| is_presentation(it) && Record::digest(&Topic::Board(board), it) == *digest)
     }
+
+    pub(super) fn is_only_presented(&self) -> bool {
+        self.is_presented && !self.is_confirmed
+    }
+
+    /// What shows a peer that it was presented, and does not vouch for any more.
+    pub(super) fn proof_of_presentation(&self) -> impl Iterator<Item = &[u8]> {
+        let records = self.records.iter().map(|record| &record[..]);
+        records.filter(|record| is_presentation(record) || Endorsement::parse(record).is_some())
+    }
 }
 
 impl Snapshots {
-    /// Those that no confirmed snapshot has made needless. None on a board of which a relay has told two stories:
+    /// Those that no later snapshot has made needless. None on a board of which a relay has told two stories:
     /// no later snapshot might ever be seen to include it, and a liar can hand out any record anyway.
     pub(super) fn presented(&self, logs: &[LogSpan]) -> Vec<&Snapshot> {
         let is_in_force = |one: &&Snapshot| {
-            one.is_presented
-                && !one.is_confirmed
+            one.is_only_presented()
                 && !self.is_replaced(one)
-                && !one.is_void_among(&self.0)
+                && !self.is_presented_anew(one)
                 && logs.iter().all(|span| !span.log.is_branch())
         };
         self.0.iter().filter(is_in_force).collect()
     }
 
+    pub(super) fn is_presented_anew(&self, old: &Snapshot) -> bool {
+        old.is_only_presented() && self.0.iter().rev().any(|new| new.is_only_presented() && new.replaces(old))
+    }
+
+    /// Whether a new round has left it behind without covering it. Its users then have nothing else to start from.
+    pub(super) fn is_ahead_of_round(&self, void: &Snapshot) -> bool {
+        void.is_confirmed && self.0.iter().any(|later| void.is_void_among([later]) && !later.includes(void))
+    }
+
     /// Those who have joined after this epoch get nothing under the snapshot. That must go on holding for the users
-    /// of a presented one that it replaces.
+    /// of one that it replaces, and that has no trim of its own.
     pub(super) fn hiding_epoch(&self, snapshot: &Snapshot) -> u64 {
-        let replaced =
-            self.0.iter().filter(|it| it.is_presented && !it.is_confirmed && snapshot.replaces(it));
+        let has_no_trim = |old: &&Snapshot| match snapshot.is_confirmed {
+            true => old.is_only_presented() || self.is_ahead_of_round(old),
+            false => old.is_only_presented() && !self.is_replaced(old),
+        };
+        let replaced = self.0.iter().filter(has_no_trim).filter(|old| snapshot.replaces(old));
         replaced.map(Snapshot::epoch).fold(snapshot.epoch(), u64::min)
     }
 }
@@ -78,9 +104,22 @@ impl<S: Store> Shared<S> {
         if !self.cx.federation.features.contains(Features::SAFEGUARDS) || listed.0.is_empty() {
             return Vec::new();
         }
-        let presented = listed.presented(&self.store.logs(&Topic::Board(board)));
-        let records = presented.into_iter().flat_map(|one| &one.records).map(|record| &record[..]);
-        records.filter(|record| is_presentation(record) || Endorsement::parse(record).is_some()).collect()
+        let mut presented = listed.presented(&self.store.logs(&Topic::Board(board)));
+        // The earliest that a snapshot replaces hides records from the most users.
+        let mut earlier = Vec::from_iter(listed.0.iter().filter(|one| one.is_only_presented()));
+        earlier.sort_by_key(|one| one.epoch());
+        let (replaced, mut others): (Vec<_>, Vec<_>) =
+            earlier.into_iter().partition(|one| listed.is_replaced(one));
+        others.retain(|one| listed.is_presented_anew(one));
+        presented
+            .extend([replaced, others].into_iter().flat_map(|it| it.into_iter().take(MAX_REPLACED_FOR_PEER)));
+        presented.into_iter().flat_map(Snapshot::proof_of_presentation).collect()
+    }
+
+    /// The blobs of the presented snapshots that have given way to another, and have yet to be scheduled for freeing.
+    pub(super) fn spent_presentations(&self, board: BoardId, listed: &Snapshots) -> Vec<BlobId> {
+        let spent = listed.0.iter().filter(|one| listed.is_presented_anew(one)).map(|one| one.notice.blob);
+        spent.filter(|blob| !self.is_dropped(board, *blob) && !self.awaits_trim(board, *blob)).collect()
     }
 
     /// For each presented snapshot, the other writing users that may read under it, if there are any. Later users only

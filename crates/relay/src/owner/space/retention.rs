@@ -46,7 +46,7 @@ pub struct Trim {
     ended_s: u64,
     /// Where the logs will begin once it is erased.
     pub bases: Heads,
-    /// The snapshots that it has replaced, from which its records read on.
+    /// The snapshots that it has replaced, from which its records read on, and the presented one that gave it its epoch.
     pub earlier: Vec<Snapshot>,
     /// Its bytes that count against the node's budget.
     spared: u64,
@@ -60,6 +60,8 @@ pub struct Dropped {
     pub cuts: Heads,
     pub records: Usage,
     pub earlier: Vec<Snapshot>,
+    /// The earliest of those that were only presented.
+    pub presented: Option<Snapshot>,
     pub blobs: BTreeSet<BlobId>,
 }
 
@@ -147,7 +149,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn retain(&mut self, board: BoardId, mut retention: Retention, dropped: Dropped) {
-        let Dropped { epoch, cuts, records: mut usage, mut earlier, mut blobs } = dropped;
+        let Dropped { epoch, cuts, records: mut usage, mut earlier, presented, mut blobs } = dropped;
         blobs.retain(|blob| !self.is_dropped(board, *blob));
         let is_absent = |blob: &BlobId| self.store.logs(&Topic::Blob(board, *blob)).is_empty();
         let absent: Vec<BlobId> = blobs.extract_if(.., is_absent).collect();
@@ -161,6 +163,7 @@ impl<S: Store> Shared<S> {
         let starts = starts.unwrap_or_else(|| self.topic(&Topic::Board(board)).trimmed());
         let is_new = retention.open_trim(epoch, now_s, self.cx.limits.keep_trimmed_s);
         let trim = retention.trims.last_mut().expect("one has been opened");
+        trim.earlier.extend(presented.filter(|it| is_new || it.epoch() < trim.epoch));
         (trim.epoch, trim.ended_s) = (trim.epoch.min(epoch), trim.ended_s.max(now_s));
         cuts.into_iter().for_each(|cut| trim.advance(cut));
         // A node that is being filled may hear late of the snapshot that a trim starts from.

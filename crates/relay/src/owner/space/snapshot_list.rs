@@ -98,7 +98,8 @@ impl Snapshots {
 
     /// Whether some of these logs' records lie only under snapshots that a later round has left behind.
     pub fn leave_some_to_void(&self, logs: &[LogSpan]) -> bool {
-        let (void, sound): (Vec<_>, Vec<_>) = self.standing().partition(|one| one.is_void_among(&self.0));
+        let (mut void, sound): (Vec<_>, Vec<_>) = self.standing().partition(|one| one.is_void_among(&self.0));
+        void.extend(self.presented(logs).into_iter().filter(|one| one.is_void_among(&self.0)));
         logs.iter().any(|span| {
             let reach = |all: &[&Snapshot]| all.iter().map(|one| one.head_of(span.log).position).max();
             reach(&void).min(Some(span.head.position)) > reach(&sound)
@@ -144,12 +145,21 @@ impl Snapshots {
             };
             let is_crowded = unconfirmed().count() > most
                 || unconfirmed().skip(1).map(|(_, one)| size_of(one)).sum::<usize>() > MAX_UNCONFIRMED_BYTES;
-            // The first presented one hides records from the most users.
             let Some((oldest, _)) = unconfirmed().nth(are_presented.into()).filter(|_| is_crowded) else {
                 return freed;
             };
-            let spent = unconfirmed().find(|(_, one)| !one.signers.is_empty() && self.is_replaced(one));
-            let spent = spent.map(|(index, _)| index);
+            // Of the presented ones that a snapshot replaces, the earliest stands for the users of all.
+            let follows_another = |one: &Snapshot| {
+                unconfirmed().any(|(_, old)| {
+                    (old.epoch(), old.notice.blob) < (one.epoch(), one.notice.blob)
+                        && self.is_replaced(old) == self.is_replaced(one)
+                })
+            };
+            let is_spent = |one: &Snapshot| match are_presented {
+                true => follows_another(one) && (self.is_presented_anew(one) || self.is_replaced(one)),
+                false => !one.signers.is_empty() && self.is_replaced(one),
+            };
+            let spent = unconfirmed().find(|(_, one)| is_spent(one)).map(|(index, _)| index);
             let blob = self.0.remove(spent.unwrap_or(oldest)).notice.blob;
             freed.extend(spent.map(|_| blob).filter(|_| self.0.iter().all(|kept| kept.notice.blob != blob)));
         }

@@ -220,7 +220,9 @@ impl SnapshotQuestions {
     pub fn handle_epoch(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
         let is_proposed = self.open.get(&board).is_some_and(|question| question.stage == Stage::Proposed);
         if !shared.audiences.listeners(&Topic::Board(board)).is_empty()
-            && (is_proposed || shared.is_objected_to(board))
+            && (is_proposed
+                || shared.is_objected_to(board)
+                || has_proposal(shared, board) && !shared.history(board).presenters.is_empty())
         {
             self.consider(shared, board);
         }
@@ -349,7 +351,11 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     };
     let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
     let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
-    let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || one.may_be_confirmed(&logs));
+    let spent = Vec::from_iter(
+        snapshots.0.iter().filter(|one| snapshots.is_presented_anew(one)).map(|one| one.notice.blob),
+    );
+    let credible = (snapshots.0.into_iter())
+        .filter(|one| one.is_confirmed || one.may_be_confirmed(&logs) && !spent.contains(&one.notice.blob));
     let best = credible.max_by_key(|one| (remaining(one), Reverse(since(one)), one.is_confirmed));
     let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);
     let enough =
@@ -445,8 +451,12 @@ fn pick_a_writer(
     let mut callers: Vec<_> = fit.map(|(caller, _)| caller).collect();
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
-        let may_second = shared.seconders(board, *author);
+        let may_second = shared.seconders(board, *author, snapshot.is_presented);
         callers.retain(|caller| may_second(caller.device));
+        // A newcomer could only repeat it, and one of release 0.6 cannot read it.
+        if snapshot.is_presented && callers.iter().any(|caller| caller.device == *author) {
+            callers.retain(|caller| caller.device == *author);
+        }
         // Release 0.6 takes an author's own confirmation only in the first two cases.
         let may_ask_author = shared.group(board.group).standing.is_some_and(|it| it.writers == 1)
             || snapshot.notice.is_urgent

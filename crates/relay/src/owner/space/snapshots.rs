@@ -66,11 +66,13 @@ impl<S: Store> Shared<S> {
                 one.is_confirmed && one.covers().iter().any(|head| !is_mark(head) && is_unread(head))
             })
             .filter(|one| listed.is_replaced(one));
-        let earlier = earlier.chain(replaced.take(MAX_REPLACED_FOR_PEER));
+        let (earlier, presented): (Vec<_>, Vec<_>) =
+            earlier.chain(replaced.take(MAX_REPLACED_FOR_PEER)).partition(|one| one.is_confirmed);
         standing
             .iter()
-            .chain(earlier.flat_map(|snapshot| &snapshot.records).map(|record| &record[..]))
             .chain(self.presentations_for_peer(*board, &listed))
+            .chain(presented.into_iter().flat_map(Snapshot::proof_of_presentation))
+            .chain(earlier.into_iter().flat_map(|snapshot| &snapshot.records).map(|record| &record[..]))
             .collect()
     }
 
@@ -92,18 +94,25 @@ impl<S: Store> Shared<S> {
         for one in snapshots.0.iter_mut().filter(|one| mark_in(&one.notice.covers).is_some()) {
             one.retired = self.retired_by(board, &one.notice);
             // A trim waits until this node has all that three others had.
-            one.is_freed =
-                one.is_confirmed && one.retired.is_none() && !self.awaits_trim(board, one.notice.blob);
+            let blob = one.notice.blob;
+            one.is_freed = one.retired.is_none()
+                && if one.is_confirmed {
+                    !self.awaits_trim(board, blob)
+                } else {
+                    self.is_dropped(board, blob)
+                };
         }
         snapshots
     }
 
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write, and else
     /// any. The author itself does so with a second record, since its user's other devices may be gone for good.
+    /// So does the author of a presented snapshot that nobody else could check.
     pub(super) fn seconders(
         &mut self,
         board: BoardId,
         author: DeviceId,
+        is_presented: bool,
     ) -> impl Fn(DeviceId) -> bool + use<S> {
         let is_alone = self.group(board.group).standing.is_some_and(|standing| standing.writers == 1);
         let roster =
@@ -113,7 +122,15 @@ impl<S: Store> Shared<S> {
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
             writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
         });
-        let checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
+        let mut checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
+        let is_unchecked = is_presented
+            && checkers.is_empty()
+            && self.history(board).presenters.iter().any(|(presenter, _)| *presenter == author);
+        let shared = shared.filter(|_| !is_unchecked);
+        // Any two users will do before an absent one keeps out everybody's edits.
+        if !checkers.is_empty() && self.is_over_quota(board.group) {
+            checkers.clear();
+        }
         move |device| {
             shared.as_ref().is_none_or(|roster| {
                 let pair = [author, device].map(|signer| roster.user_of(signer));
@@ -189,10 +206,16 @@ impl<S: Store> Owner<S> {
         let (author, blob, (teller, offered)) = (record.header.author, notice.blob, told.unzip());
         if record.header.kind != Kind::Snapshot
             || self.shared.heavy_reads.are_spent_on(board.group.0)
-            || self.shared.is_dropped(board, blob)
             || match is_presentation(bytes) {
-                true => !self.shared.accepts_presentation(board, author, &notice, offered),
-                false => self.shared.access(board.group, author) < Access::Write,
+                // It says whom to hide records from, even once its blob is freed.
+                true => {
+                    self.shared.dropped_in(board, blob).is_some()
+                        || !self.shared.accepts_presentation(board, author, &notice, offered)
+                }
+                false => {
+                    self.shared.is_dropped(board, blob)
+                        || self.shared.access(board.group, author) < Access::Write
+                }
             }
         {
             return;
@@ -210,10 +233,9 @@ impl<S: Store> Owner<S> {
                 && snapshot.records.iter().all(|it| is_proposal(it)))
             || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
             || !record.is_signed_for(&topic)
-            || snapshot
-                .signers
-                .first()
-                .is_some_and(|(first, _)| !self.shared.seconders(board, *first)(author))
+            || snapshot.signers.first().is_some_and(|(first, _)| {
+                !self.shared.seconders(board, *first, snapshot.is_presented)(author)
+            })
         {
             return;
         }
@@ -236,6 +258,11 @@ impl<S: Store> Owner<S> {
                 self.shared.seek_endorsements(board, snapshot);
             }
             self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(snapshot));
+            // A confirmation may be on its way, so they too get a grace period. It takes no room from edits.
+            for spent in self.shared.spent_presentations(board, &snapshots) {
+                self.shared.write_off(Topic::Blob(board, spent), |all| all);
+                self.trims.schedule(&mut self.shared, board, spent);
+            }
             return self.shared.save_snapshots(board, snapshots);
         }
         self.shared.seek_endorsements(board, snapshot);

@@ -89,6 +89,10 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let Some(index) =
         snapshots.0.iter().position(|snapshot| snapshot.notice.blob == blob && snapshot.is_confirmed)
     else {
+        let mut named = snapshots.0.iter().filter(|one| one.notice.blob == blob).peekable();
+        if named.peek().is_some() && named.all(|one| snapshots.is_presented_anew(one)) {
+            shared.release_blob(board, blob);
+        }
         return;
     };
     let mut applied = snapshots.0.remove(index);
@@ -114,7 +118,8 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     shared.set_more_to_free(board, last.is_some_and(|last| !shared.is_dropped(board, *last)));
 
     let epoch = snapshots.hiding_epoch(&applied);
-    let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
+    let is_replaced = |old: &mut Snapshot| applied.replaces(old) && (may_cut || !old.is_only_presented());
+    let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., is_replaced).collect();
     let (earlier, unconfirmed): (Vec<_>, Vec<_>) = replaced.into_iter().partition(|old| old.is_confirmed);
     let is_spent =
         |freed: &BlobId| *freed != blob && snapshots.0.iter().all(|kept| kept.notice.blob != *freed);
@@ -132,7 +137,8 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
         shared.release_blob(board, proposal);
     }
     let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
-    shared.retain(board, retention, Dropped { epoch, cuts, records, earlier, blobs });
+    let presented = unconfirmed.into_iter().filter(|old| old.is_presented).min_by_key(Snapshot::epoch);
+    shared.retain(board, retention, Dropped { epoch, cuts, records, earlier, presented, blobs });
     shared.seek_endorsements(board, &mut applied);
     shared.count_held(board, &applied);
     let covers = applied.covers().clone();

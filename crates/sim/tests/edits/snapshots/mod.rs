@@ -10,6 +10,7 @@ mod removals;
 mod renewing;
 mod seconding;
 mod sharing_times;
+mod staying_hidden;
 mod taking;
 mod withheld_blobs;
 

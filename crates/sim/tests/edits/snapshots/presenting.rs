@@ -13,7 +13,7 @@ use crate::{add_member, await_key, move_to, pin, team};
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Bob has written and is switched off. Ann has then deleted something.
-fn with_absent_writer(world: &mut World) -> ([Dev; 2], GroupId) {
+pub fn with_absent_writer(world: &mut World) -> ([Dev; 2], GroupId) {
     let ([ann, bob], group) = team(world);
     world.set(bob, group, "early", "what Bob wrote");
     await_key(world, ann, group, "early");
@@ -22,7 +22,7 @@ fn with_absent_writer(world: &mut World) -> ([Dev; 2], GroupId) {
     ([ann, bob], group)
 }
 
-fn let_in(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
+pub fn let_in(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
     let guest = world.add_users();
     let (guest, _) = add(world, admin, group, guest, role);
     assert!(!has_read_secret(world, guest, group), "the guest reads deleted text");
@@ -274,9 +274,7 @@ fn an_add_that_waits_for_its_snapshot_holds_up_no_deletion_and_no_removal() {
     }
 }
 
-/// A known issue: each share's snapshot counts against the quota until the absent writer confirms one.
 #[test]
-#[should_panic(expected = "shares have filled the group")]
 fn shares_beside_an_absent_writer_leave_room_for_edits() {
     let mut world = crate::space::with_quota(500_000);
     let ([ann, _], group) = with_absent_writer(&mut world);
@@ -286,4 +284,29 @@ fn shares_beside_an_absent_writer_leave_room_for_edits() {
         assert!(world.run_within(MINUTE, |world| world.is_saved(edit)), "shares have filled the group");
         add_member(&mut world, ann, group, 0, Role::Viewer);
     }
+}
+
+/// Overwrites a value until twice the quota of 500 kB has been written.
+fn outwrite_the_quota(world: &mut World, writer: Dev, group: GroupId) {
+    for round in 0..70 {
+        let edit = world.set(writer, group, "draft", &format!("{round} {}", "x".repeat(15_000)));
+        assert!(world.run_within(2 * MINUTE, |world| world.is_saved(edit)), "the group is full");
+    }
+}
+
+#[test]
+fn newcomers_trim_a_full_group_while_an_earlier_writer_stays_away() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    let_in(&mut world, ann, group, Role::Editor);
+    outwrite_the_quota(&mut world, ann, group);
+}
+
+/// A known issue: relays trim nothing on one user's word.
+#[test]
+#[should_panic(expected = "the group is full")]
+fn a_writer_whose_colleagues_never_connect_goes_on_saving() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    outwrite_the_quota(&mut world, ann, group);
 }
