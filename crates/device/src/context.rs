@@ -56,6 +56,7 @@ pub struct Context<S> {
     /// For each space, the ids of the wishes that wait for its further boards' renewals.
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) differing_folds: u64,
+    pub(crate) wrong_snapshots: u64,
     pub(crate) stream: StreamId,
     pub(crate) refusals: crate::refusals::StandingRefusals,
     pub(crate) backstage: Map<BoardId, Backstage>,

@@ -31,7 +31,8 @@ pub(super) struct Fold {
     authors: Set<(DeviceId, u64)>,
     /// The blobs that the bases list as redundant, in their order, and those of them that their notices release.
     inherited: Vec<BlobId>,
-    released: Set<BlobId>,
+    pub released: Set<BlobId>,
+    pub base_blobs: Vec<BlobId>,
     /// Those that the bases keep for no version.
     pub freed: Set<BlobId>,
     /// The longest list of its bases.
@@ -61,6 +62,7 @@ impl Fold {
             authors: Set::default(),
             inherited: Vec::new(),
             released: Set::default(),
+            base_blobs: Vec::new(),
             freed: Set::default(),
             retired: Retired::default(),
             has_news: false,
@@ -74,6 +76,7 @@ impl Fold {
     /// Takes a snapshot in place of the records up to `reach`. Call it before reading any.
     pub fn add_base(&mut self, base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
         self.freed.extend(base.freed());
+        self.base_blobs.push(notice.blob);
         self.has_copied_base |= notice.inputs.is_none();
         let headers = base.pending.waiting_records().filter_map(|record| Header::of(record));
         self.authors.extend(headers.map(|header| (header.author, header.epoch)));

@@ -85,6 +85,11 @@ impl Folding {
         (self.wanted, self.reading) = (None, None);
     }
 
+    /// It stalls at once.
+    pub fn give_up(&mut self) {
+        (self.offers, self.reading, self.stalls_at) = (None, None, Time(0));
+    }
+
     /// Something that it needs is on its way.
     pub fn note_progress(&mut self, now: Time) {
         self.stalls_at = now + FOLD_STALLS_AFTER;

@@ -1,10 +1,13 @@
 //! All that an open board does beyond reading its logs: the document and snapshots.
 
 use bytes::Bytes;
+use tessellate_wire::record::Header;
 use tessellate_wire::{Time, Topic};
 
+use super::auditing::Auditing;
 use super::content::Content;
 use super::dispute::Inquiry;
+use super::folding::Folding;
 use super::offers::Offers;
 use super::recovering::Recovering;
 use super::renewing::Renewing;
@@ -32,6 +35,7 @@ pub(super) struct Full<D> {
     /// The relay has named its snapshots since a blob was found to be gone.
     pub are_offers_fresh: bool,
     pub snapshotting: Snapshotting,
+    pub auditing: Auditing,
     pub recovering: Recovering,
     pub renewing: Renewing,
     pub inquiry: Inquiry,
@@ -46,6 +50,7 @@ impl<D: Document> Full<D> {
     pub fn new<S: Store>(core: &Core<S>, content: Content<D>) -> Full<D> {
         Full {
             snapshotting: Snapshotting::load(core, content.board),
+            auditing: Auditing::load(core, content.board),
             renewing: Renewing::default(),
             content,
             recovering: Recovering::default(),
@@ -63,7 +68,12 @@ impl<D: Document> Full<D> {
         self.snapshotting.restart_fold();
         let (content, cursor) = self.content.rebuild(core, outbox);
         (
-            Full { snapshotting: self.snapshotting, renewing: self.renewing, ..Full::new(core, content) },
+            Full {
+                recovering: self.recovering.after_rebuild(),
+                snapshotting: self.snapshotting,
+                renewing: self.renewing,
+                ..Full::new(core, content)
+            },
             cursor,
         )
     }
@@ -77,11 +87,17 @@ impl<D: Document> Full<D> {
     ) {
         self.snapshotting.notices.handle_arrivals(&arrivals);
         self.recovering.handle_arrivals(&self.content, feed, &arrivals);
-        let notices: Vec<_> =
-            arrivals.iter().filter_map(|it| self.content.residue.handle_arrival(core, it)).collect();
+        let notice_in = |it: &Arrival| {
+            Some((self.content.residue.handle_arrival(core, it)?, Header::of(&it.record)?.author))
+        };
+        let notices: Vec<_> = arrivals.iter().filter_map(notice_in).collect();
         self.content.handle_arrivals(core, outbox, &feed.cursor, arrivals);
         // They may cover edits that have come with them.
-        for (stance, notice) in notices {
+        for ((stance, notice), author) in notices {
+            if author == core.id {
+                self.auditing.note_signed(&mut core.context, &notice);
+            }
+            self.auditing.handle_notice(&mut core.context, &self.content, stance, &notice);
             let reach = self.snapshotting.spell_out(&notice);
             self.content.residue.handle_notice(&mut core.context, stance, &notice, reach, &feed.cursor);
             self.renewing.handle_notice(core.context.now(), stance);
@@ -94,6 +110,7 @@ impl<D: Document> Full<D> {
         self.content.replica.rename(renaming);
         self.content.skipped.rename(renaming);
         self.recovering.rename(renaming);
+        self.auditing.cancel();
         self.snapshotting.restart_fold();
     }
 
@@ -102,6 +119,7 @@ impl<D: Document> Full<D> {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.content.replica.forget_unread(&feed.cursor);
         self.content.echoes.handle_retreat(&feed.topic, &feed.cursor);
+        self.auditing.cancel();
         self.snapshotting.restart_fold();
         let lacks_some =
             self.content.kept.has_orphans() || self.content.echoes.missed(outbox).next().is_some();
@@ -161,6 +179,15 @@ impl<D: Document> Full<D> {
         } else {
             self.snapshotting.stop(core);
         }
+        if is_loading || self.snapshotting.folding.is_some() {
+            self.auditing.cancel();
+        } else if self.auditing.advance(core, outbox, &self.content, feed, witnesses) {
+            tracing::warn!(?board, "a snapshot has lost something that this device has read, so it objects");
+            self.recovering.begin(core, &mut self.content, true);
+        }
+        if self.auditing.has_signed_the_last() {
+            self.recovering.answer_elsewhere(core, &self.content, self.snapshotting.is_busy());
+        }
         let early_bytes = self.content.replica.early_bytes(core);
         if early_bytes > MAX_EARLY_BYTES {
             self.content.is_tainted = true;
@@ -169,8 +196,17 @@ impl<D: Document> Full<D> {
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(board.group))
     }
 
+    /// The fold that is under way. An audit's gives way to a writer's.
+    pub fn folding(&self) -> Option<&Folding> {
+        self.snapshotting.folding.as_ref().or(self.auditing.folding.as_ref())
+    }
+
+    pub fn folding_mut(&mut self) -> Option<&mut Folding> {
+        self.snapshotting.folding.as_mut().or(self.auditing.folding.as_mut())
+    }
+
     pub fn handle_offers(&mut self, offers: Offers) {
-        self.snapshotting.handle_offers(&offers);
+        self.folding_mut().into_iter().for_each(|folding| folding.handle_offers(&offers));
         self.recovering.handle_offers(offers);
         self.are_offers_fresh = self.content.replica.lacks_blob;
     }

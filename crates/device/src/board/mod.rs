@@ -1,5 +1,6 @@
 //! An open board: reads its logs, merges what counts, and knows when it has everything.
 
+mod auditing;
 mod content;
 mod coverage;
 mod dispute;
@@ -45,6 +46,7 @@ use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 
 use self::content::Content;
 pub(crate) use self::coverage::latest_renewals;
+use self::folding::Folding;
 use self::full::Full;
 pub(crate) use self::interim::{mark_to_shed, spare_from_shedding, without_shed};
 pub(crate) use self::journal::{Row as JournalRow, stored_streams};
@@ -195,7 +197,9 @@ impl<D: Document> Board<D> {
     }
 
     pub fn is_busy_with_snapshot(&self) -> bool {
-        self.full.as_ref().is_some_and(|full| full.snapshotting.is_busy())
+        self.full.as_ref().is_some_and(|full| {
+            full.snapshotting.is_busy() || full.auditing.is_busy() || full.recovering.is_objecting_unasked()
+        })
     }
 
     pub fn is_renewal_due<S: Store>(&self, context: &mut Context<S>) -> bool {
@@ -429,8 +433,9 @@ impl<D: Document> Board<D> {
             self.note_all_sent(core);
         }
         let has_helped =
-            self.full.as_mut().is_some_and(|full| full.snapshotting.handle_page(core, &self.feed, runs))
-                || !arrivals.is_empty()
+            self.full.as_mut().is_some_and(|full| {
+                full.folding_mut().is_some_and(|it| it.handle_page(core, &self.feed, runs))
+            }) || !arrivals.is_empty()
                 || self.feed.has_retreated
                 || self.feed.is_page_stray
                 || !(self.feed.is_behind() || is_for_fold);
@@ -570,7 +575,7 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
-            if full.snapshotting.take_question()
+            if full.folding_mut().is_some_and(Folding::take_question)
                 | full.recovering.take_question()
                 | full.inquiry.is_due(core, &mut full.content)
             {
@@ -641,11 +646,14 @@ impl<D: Document> Board<D> {
 
     /// What to fetch from for a fold that needs records.
     fn lagging_fold(&self) -> Option<Cursor> {
-        self.full.as_ref()?.snapshotting.lagging_cursor(&self.feed.cursor)
+        self.full.as_ref()?.folding()?.lagging_cursor(&self.feed.cursor)
     }
 
     pub fn cancel_fold(&mut self) {
-        self.full.iter_mut().for_each(|full| full.snapshotting.cancel());
+        self.full.iter_mut().for_each(|full| {
+            full.snapshotting.cancel();
+            full.auditing.folding.iter_mut().for_each(Folding::give_up);
+        });
     }
 
     fn notice_retreat(&mut self, outbox: &mut Outbox) {

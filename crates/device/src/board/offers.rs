@@ -148,11 +148,13 @@ impl Offers {
     fn heed_releases<S: Store, D>(&self, core: &mut Core<S>, content: &mut Content<D>, feed: &Feed) {
         let board = content.board;
         let spent: Set<BlobId> = content.replica.pending.spent.iter().copied().collect();
+        // The catalogue is younger than that release, so only a wrong snapshot frees what it shows.
+        let is_new = |blob: &&BlobId| !spent.contains(blob) && !content.state.catalogue().shows(blob);
         let is_news = |record: &&[u8]| {
             parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(
                 |notice: SnapshotNotice| {
                     feed.cursor.distance_to(&notice.covers) == 0
-                        && notice.releases.iter().any(|blob| !spent.contains(blob))
+                        && notice.releases.iter().any(|blob| is_new(&blob))
                 },
             )
         };
@@ -162,7 +164,7 @@ impl Offers {
         for (_, notice) in notices.iter().filter(|(header, _)| header.sequence == Stance::Confirms as u64) {
             let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
             if is_seconded(core, board, signers) {
-                notice.releases.iter().for_each(|blob| content.replica.spend(*blob));
+                notice.releases.iter().filter(is_new).for_each(|blob| content.replica.spend(*blob));
             }
         }
     }

@@ -15,8 +15,8 @@ use super::content::Content;
 use super::notices::Notices;
 use super::offers::Offers;
 use super::rounds::notice_in;
-use super::timers::{SOON, VISITED_WITHIN};
-use crate::context::Core;
+use super::timers::{ANSWERED_WITHIN, SOON, VISITED_WITHIN};
+use crate::context::{Core, Standing};
 use crate::reading::cursor::{Arrival, Place};
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
@@ -30,6 +30,17 @@ pub(super) struct Recovering {
     must_ask: bool,
     posted: Option<Posted>,
     search: Option<Search>,
+    /// The objection comes from an audit, so the own board needs no second reading.
+    is_unasked: bool,
+    answer: Option<Answer>,
+}
+
+/// The new round that an objection in the log calls for.
+struct Answer {
+    objected_round: u64,
+    visited: RelaySet,
+    /// When to look for it at another relay.
+    next_at: Option<Time>,
 }
 
 /// For a second relay that holds the objection, and so says what it has retained.
@@ -49,10 +60,7 @@ struct Posted {
 
 impl<D: Document> Board<D> {
     pub fn recover<S: Store>(&mut self, core: &mut Core<S>) {
-        let Some(full) = &mut self.full else { return };
-        full.content.footing.change(core, self.id, |footing| footing.is_objecting = true);
-        full.recovering.must_ask = true;
-        core.context.agenda.touch(self.feed.topic);
+        self.full.iter_mut().for_each(|full| full.recovering.begin(core, &mut full.content, false));
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -68,6 +76,53 @@ impl Recovering {
         self.posted.iter_mut().flat_map(|posted| &mut posted.place).for_each(|(log, _)| renaming.apply(log));
     }
 
+    pub fn begin<S: Store, D>(&mut self, core: &mut Core<S>, content: &mut Content<D>, is_unasked: bool) {
+        content.footing.change(core, content.board, |footing| footing.is_objecting = true);
+        (self.must_ask, self.is_unasked) = (true, is_unasked);
+        core.context.agenda.touch(Topic::Board(content.board));
+    }
+
+    pub fn is_objecting_unasked(&self) -> bool {
+        self.is_unasked
+    }
+
+    /// The first reading may have started from a snapshot that is earlier and still wrong.
+    pub fn after_rebuild(self) -> Recovering {
+        Recovering { search: self.search, answer: self.answer, ..Recovering::default() }
+    }
+
+    /// For a signer of the last snapshot. Its relay may ask for no new round, or offer only a late start. So it goes
+    /// to another if none comes, and at once if the round that is objected to was an answer already.
+    pub fn answer_elsewhere<S: Store, D>(
+        &mut self,
+        core: &mut Core<S>,
+        content: &Content<D>,
+        is_at_work: bool,
+    ) {
+        let is_writer = core.standing(content.board.group) == Standing::Writer;
+        self.answer.take_if(|answer| answer.objected_round < content.footing.round || !is_writer);
+        let (context, topic) = (&mut core.context, Topic::Board(content.board));
+        let (Some(answer), Some(own), now) = (&mut self.answer, context.link.relay(), context.now()) else {
+            return;
+        };
+        let first_at = if answer.objected_round > 0 { now } else { now + ANSWERED_WITHIN };
+        let is_untried = answer.visited.is_empty() && answer.objected_round > 0;
+        if is_at_work && !is_untried {
+            context.link.prolong_visit(now);
+        } else if context.is_due(topic, *answer.next_at.get_or_insert(first_at)) {
+            answer.visited.insert(own);
+            let left = context.link.reachable().iter().filter(|relay| !answer.visited.contains(*relay));
+            let left = RelaySet::from_iter(left);
+            answer.next_at = Some(now + ANSWERED_WITHIN);
+            context.agenda.wake(topic, now + ANSWERED_WITHIN);
+            context.link.visit_one_of(left, now);
+            self.answer.take_if(|_| left.is_empty());
+        } else if !answer.visited.is_empty() {
+            context.link.prolong_visit(now);
+        }
+        context.agenda.wake(topic, now + VISITED_WITHIN);
+    }
+
     pub fn handle_offers(&mut self, offers: Offers) {
         self.offers = Some(offers);
         self.posted.iter_mut().for_each(|posted| posted.notices.restart());
@@ -80,7 +135,16 @@ impl Recovering {
 
     pub fn handle_arrivals<D>(&mut self, content: &Content<D>, feed: &Feed, arrivals: &[Arrival]) {
         for Arrival { record, place, .. } in arrivals {
-            match (Header::of(record).map(|header| header.kind), &mut self.posted) {
+            let kind = Header::of(record).map(|header| header.kind);
+            if kind == Some(Kind::Objection)
+                && let Some((_, Objection { round })) = Objection::in_record(content.board, record)
+                && round == content.footing.round
+                && self.answer.as_ref().is_none_or(|answer| answer.objected_round < round)
+            {
+                self.answer =
+                    Some(Answer { objected_round: round, visited: RelaySet::default(), next_at: None });
+            }
+            match (kind, &mut self.posted) {
                 (Some(Kind::Objection), Some(posted)) if posted.record == *record => {
                     posted.place = Some(*place)
                 }
@@ -145,6 +209,11 @@ impl Recovering {
         let is_read =
             footing.starts_earliest && !footing.is_void && witnesses.is_synced && content.is_complete();
         content.footing.change(core, content.board, |footing| footing.starts_earliest &= !is_read);
+        if content.footing.starts_earliest {
+            // The relay that it has left would offer the wrong snapshot again.
+            core.context.link.prolong_visit(core.context.now());
+            core.context.agenda.wake(feed.topic, core.context.now() + VISITED_WITHIN);
+        }
         self.advance_search(core, content);
         is_read
     }
@@ -176,6 +245,10 @@ impl Recovering {
             Some(Posted { place: Some(_), is_witnessed: false, .. }) => {}
             Some(Posted { place: None, .. }) if !is_needless => {}
             None if !is_needless => self.post(core, content, offers.round().number),
+            _ if self.is_unasked => {
+                (self.posted, self.is_unasked) = (None, false);
+                content.footing.change(core, board, |footing| footing.is_objecting = false);
+            }
             _ => {
                 let search = |first| Search { first, visited: RelaySet::default(), next_at: Time::default() };
                 (self.posted, self.search) = (None, core.context.link.relay().map(search));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::hold::MAX_HOLDS;
 use tessellate_wire::limits::MAX_AWAITED;
-use tessellate_wire::log::{Heads, Run};
+use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::retired::mark_in;
 use tessellate_wire::tally::Tally;
@@ -16,7 +16,6 @@ use super::content::Content;
 use super::fold::Fold;
 use super::folding::{Folding, Progress};
 use super::notices::Notices;
-use super::offers::Offers;
 use super::residue::all_writers_sign;
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, can_present, is_admin, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
@@ -24,7 +23,7 @@ use crate::blob::MAX_BLOB_BYTES;
 use crate::compression::compress;
 use crate::context::Core;
 use crate::outbox::Outbox;
-use crate::reading::cursor::{Cursor, Place};
+use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
@@ -36,7 +35,7 @@ pub(super) const LEAST_CONDENSED_BYTES: usize = 16 << 10;
 pub(super) struct Snapshotting {
     board: BoardId,
     pub notices: Notices,
-    folding: Option<Folding>,
+    pub folding: Option<Folding>,
     /// The digest of the snapshot that is being checked, once it has been fetched, and all of one of a later round.
     proposed: Option<(Hash, Option<Box<Snapshot>>)>,
     is_wanted: bool,
@@ -140,24 +139,6 @@ impl Snapshotting {
     /// The board's cursor has stepped back or been renamed.
     pub fn restart_fold(&mut self) {
         self.folding.iter_mut().for_each(Folding::restart);
-    }
-
-    /// Whether the board must subscribe again, to hear which snapshots the relay offers now.
-    pub fn take_question(&mut self) -> bool {
-        self.folding.as_mut().is_some_and(Folding::take_question)
-    }
-
-    pub fn handle_offers(&mut self, offers: &Offers) {
-        self.folding.iter_mut().for_each(|folding| folding.handle_offers(offers));
-    }
-
-    pub fn lagging_cursor(&self, own: &Cursor) -> Option<Cursor> {
-        self.folding.as_ref()?.lagging_cursor(own)
-    }
-
-    /// Returns whether the page took a fold any further.
-    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, runs: &[Run]) -> bool {
-        self.folding.as_mut().is_some_and(|folding| folding.handle_page(core, feed, runs))
     }
 
     /// The device may not write.

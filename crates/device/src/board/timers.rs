@@ -11,6 +11,8 @@ pub const GAP_WITHIN: Duration = Duration::from_secs(2);
 pub const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
 /// An objector has not heard what the relay that it visits has retained: it tries the next.
 pub const VISITED_WITHIN: Duration = Duration::from_secs(3);
+/// No new round has followed an objection: a signer of the last snapshot visits another relay.
+pub const ANSWERED_WITHIN: Duration = Duration::from_secs(240);
 /// A fold has got no further: it is given up. Relays ask again.
 pub const FOLD_STALLS_AFTER: Duration = Duration::from_secs(30);
 /// Witnesses have not borne out all that a new snapshot was to cover: it covers as much as they have.
@@ -47,3 +49,11 @@ pub const RENEWAL_BYTES_PER_S: u64 = 64;
 pub const LONGEST_RENEWAL_WAIT: Duration = Duration::from_secs(6 * 3600);
 /// The device has known of records that it lacks for this long: the board is no longer called synced.
 pub const LAG_BORNE_FOR: Duration = Duration::from_millis(2500);
+/// Readers that have all just seen a snapshot confirmed audit it after one to two times this, so that few do at once.
+pub const AUDITS_SPREAD: Duration = Duration::from_secs(60);
+/// Audits of a board download no more than this on average, by the size of its snapshot.
+pub const AUDIT_BYTES_PER_S: u64 = 64;
+/// However large the board. Relays keep what they trim for a day.
+pub const LONGEST_AUDIT_PAUSE: Duration = Duration::from_secs(4 * 3600);
+/// An audit has found a mistake, or could not tell: it is repeated. Each wait is four times the last.
+pub const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(60);

@@ -56,7 +56,7 @@ impl<D: Document> Board<D> {
 
 impl<D> Content<D> {
     /// Without the versions that have ended, and [mended](Catalogue::mended).
-    fn catalogue(&self) -> Catalogue {
+    pub fn catalogue(&self) -> Catalogue {
         let mut catalogue = self.state.catalogue().clone();
         self.interim.iter().for_each(|interim| catalogue.merge(interim.catalogue().clone()));
         match catalogue.is_empty() {
@@ -110,7 +110,7 @@ impl Snapshot {
         self.pending.spent.iter().rev().filter(|blob| !catalogue.keeps(blob)).copied()
     }
 
-    fn catalogue(&self) -> Catalogue {
+    pub fn catalogue(&self) -> Catalogue {
         Catalogue::in_update(&self.state).unwrap_or_default()
     }
 }

@@ -211,6 +211,7 @@ impl<S: Store, D: Document> Device<S, D> {
             sharing: Default::default(),
             shared_spaces: Default::default(),
             differing_folds: 0,
+            wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             holdings: Default::default(),

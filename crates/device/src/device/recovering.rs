@@ -29,6 +29,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&id).expect("the board is open").make_up_release(blob);
     }
 
+    /// For the simulator's checks: how many of its audits have found a snapshot wrong.
+    #[doc(hidden)]
+    pub fn wrong_snapshots(&self) -> u64 {
+        self.core.context.wrong_snapshots
+    }
+
     /// Whether [`Device::recover_board`] is under way.
     pub fn is_recovering(&self, id: BoardId) -> Result<bool, Error> {
         match self.core.standing(id.group) {

@@ -133,6 +133,21 @@ pub(crate) fn only_restores(state: &Bytes, known: &[u8], edits: &[Bytes]) -> Res
         && fold(&mut vec![state.clone()]) == state)
 }
 
+/// Whether one board has all the items and deletions of another, with the same content. Both have been read before.
+pub(crate) fn includes(whole: &[u8], part: &[u8]) -> bool {
+    let [outer, inner] = [whole, part].map(|board| union::Union::of([board]).expect("it has been read"));
+    let (both, findings) = union::Union::gather([whole, part], usize::MAX).expect("they have been read");
+    inner.ids(block::Detail::Length).difference(&outer.ids(block::Detail::Length)).is_empty()
+        && inner.deleted.difference(&outer.deleted).is_empty()
+        && !rivals::has_rivals_from(1, both, findings)
+}
+
+/// Whether a board has all that it builds on.
+pub(crate) fn is_whole(board: &Bytes) -> bool {
+    let mut state = BoardState::default();
+    state.add(board.clone()).is_ok() && !state.is_missing_dependencies()
+}
+
 /// Adds updates to a board in order, skipping bad ones as every member does. Returns what a document can take now.
 pub(crate) fn add_all(state: &mut BoardState, updates: impl IntoIterator<Item = Bytes>) -> Added {
     for update in updates.into_iter().filter(|update| !update.is_empty()) {

@@ -246,7 +246,14 @@ impl Link {
         self.calm_at = now;
     }
 
-    /// The same for each in turn. The link keeps that order, since a visit starts its caller afresh.
+    /// A visit that is under way lasts a moment longer.
+    pub fn prolong_visit(&mut self, now: Time) {
+        if self.relays.visited(now).is_some_and(|relay| Some(relay) == self.relay()) {
+            self.relays.prolong_visit(now);
+        }
+    }
+
+    /// Visits each in turn. The link keeps that order, since a visit starts its caller afresh.
     pub fn visit_one_of(&mut self, relays: RelaySet, now: Time) {
         self.relays.longest_unvisited(relays).into_iter().for_each(|relay| self.visit(relay, now));
     }

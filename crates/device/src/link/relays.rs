@@ -243,6 +243,10 @@ impl Relays {
         self.pardon(relay, now);
     }
 
+    pub fn prolong_visit(&mut self, now: Time) {
+        self.visit.iter_mut().for_each(|(_, until)| *until = now + SETTLE_IN);
+    }
+
     pub fn mark_stale(&mut self, relay: RelayId) {
         self.known[relay.index()].is_stale = true;
     }

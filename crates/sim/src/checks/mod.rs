@@ -45,6 +45,8 @@ pub struct Checks {
     pub do_lies_last: bool,
     /// Until it is undone, those who start from it hold another board.
     pub is_snapshot_wrong: bool,
+    /// One has been wrong at some time, so devices may object.
+    pub may_snapshots_be_wrong: bool,
     /// No writer gets snapshots wrong on purpose, and no relay gives logs other names or keeps blobs back.
     pub must_folds_agree: bool,
     pub epochs: Epochs,
@@ -68,6 +70,7 @@ impl Checks {
             must_folds_agree: false,
             epochs,
             is_snapshot_wrong: false,
+            may_snapshots_be_wrong: false,
             edits: Edits::default(),
             secrecy: Secrecy::default(),
             removals: Removals::default(),
@@ -212,6 +215,10 @@ impl Checks {
         assert!(
             !self.must_folds_agree || core.differing_folds() == 0,
             "{device:?} computes another snapshot from the same inputs"
+        );
+        assert!(
+            self.may_snapshots_be_wrong || core.wrong_snapshots() == 0,
+            "{device:?} objects to a right snapshot"
         );
         for (board, document) in core.unshown_documents() {
             let text = read_text(document);

@@ -267,6 +267,7 @@ impl World {
             text.remove_range(transaction, 0, length);
         });
         self.checks.is_snapshot_wrong = true;
+        self.checks.may_snapshots_be_wrong = true;
         erasing.expect("the board is not empty")
     }
 

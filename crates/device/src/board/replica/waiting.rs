@@ -275,6 +275,16 @@ impl Replica {
         self.pending.waiting.values().flat_map(|waiting| waiting.places.iter().copied())
     }
 
+    /// Whether a record of the stream waits although its turn has come.
+    pub fn is_held_up(&self, stream: &StreamKey) -> bool {
+        let mut waiting = self.pending.waiting.range((*stream, 0, Hash::ZERO)..=end_of(*stream));
+        waiting.next().is_some_and(|((_, sequence, _), _)| *sequence <= self.next(stream))
+    }
+
+    pub fn has_held_up(&self) -> bool {
+        self.pending.waiting.keys().any(|(stream, ..)| self.is_held_up(stream))
+    }
+
     /// Whether a waiting record begins with this edit.
     pub(super) fn is_waiting(&self, EditId { author, stream, sequence }: EditId) -> bool {
         let key = |digest| ((author, stream), sequence, digest);

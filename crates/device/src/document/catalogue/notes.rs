@@ -130,6 +130,11 @@ impl Catalogue {
         needed.beyond(folded)
     }
 
+    /// Whether the blob is one of its versions, or an attachment that it has seen added and not removed.
+    pub fn shows(&self, blob: &BlobId) -> bool {
+        self.versions.contains_key(blob) || self.attachments.get(blob).is_some_and(|ticks| ticks.removed == 0)
+    }
+
     pub fn first_attachment(&self) -> Option<BlobId> {
         self.attachments.keys().next().copied()
     }

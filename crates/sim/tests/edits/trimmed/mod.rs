@@ -1,5 +1,6 @@
 //! What becomes of the records and blobs that a snapshot has made redundant.
 
+mod audits;
 mod keeping;
 pub mod newcomers;
 mod objectors;

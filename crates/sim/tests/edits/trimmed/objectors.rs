@@ -95,3 +95,32 @@ fn an_objector_edits_restarts_and_is_demoted_before_it_has_read_the_board_afresh
         }
     }
 }
+
+#[test]
+fn an_objector_that_reads_for_long_does_not_return_to_the_liar_meanwhile() {
+    let (mut world, [ann, viewer], group) = misled_viewer();
+    world.kill(ann);
+    let lie = |is_slow: bool| {
+        move |packet: &mut tessellate_sim::Packet| {
+            let is_from_liar = packet.from.relay() == Some(relay(2));
+            match &mut packet.message {
+                Message::ToDevice(ToDevice::Heads { retained: Some(retained), .. }) if is_from_liar => {
+                    retained.snapshots = Records::default()
+                }
+                Message::ToDevice(ToDevice::Page { .. }) if is_slow && !is_from_liar => {
+                    return Fate::Delay(ms(900));
+                }
+                _ => {}
+            }
+            Fate::Deliver
+        }
+    };
+    world.device_config.page_bytes = 300;
+    world.restart(viewer);
+    move_to(&mut world, viewer, relay(2));
+    open(&mut world, viewer, group);
+    world.tamper(lie(true));
+    world.act(viewer, |core| core.recover_board(group.first_board())).unwrap();
+    world.run_for(ms(120_000));
+    assert!(has_edit(&world, viewer, group), "it has the wrong snapshot again");
+}

@@ -193,7 +193,7 @@ fn a_newcomers_objection_shows_it_nothing_from_before_its_joining() {
 }
 
 /// The writers' programs are replaced by sound ones.
-fn mend(world: &mut World, writers: &[Dev], group: GroupId) {
+pub fn mend(world: &mut World, writers: &[Dev], group: GroupId) {
     for writer in writers {
         world.restart(*writer);
         open(world, *writer, group);
@@ -201,7 +201,7 @@ fn mend(world: &mut World, writers: &[Dev], group: GroupId) {
 }
 
 /// Whether a user who joins once all that was retained is erased gets the edit.
-fn latecomer_has_edit(world: &mut World, admin: Dev, group: GroupId) -> bool {
+pub fn latecomer_has_edit(world: &mut World, admin: Dev, group: GroupId) -> bool {
     world.run_for(2 * MINUTE);
     (0..2).for_each(|_| pass_hours(world, 25));
     let latecomer = add_member(world, admin, group, 4, Role::Viewer);
@@ -512,7 +512,6 @@ fn a_wrong_snapshot_that_has_raced_the_new_round_is_left_behind_too() {
 }
 
 #[test]
-#[should_panic(expected = "nobody has objected")]
 fn a_member_that_has_read_the_edits_objects_to_a_wrong_snapshot_by_itself() {
     let mut world = world(2, |_| {});
     let ([ann], group) = team(&mut world);
