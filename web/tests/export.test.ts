@@ -94,6 +94,24 @@ test('a restore beside two relays reads them first', async () => {
   await becomes(bo.page, () => map.get('goal'), 'May');
 });
 
+test('a version that the device has is restored offline, and goes out later', async () => {
+  const [ada, bo] = await pair(world, root);
+  await save(ada.page, 'goal', 'May');
+  const version = await ada.page.evaluate(async () => {
+    const id = await provider.board.saveVersion('Good');
+    await provider.board.version(id);
+    return id;
+  });
+  await save(ada.page, 'goal', 'spoilt');
+  await becomes(bo.page, () => map.get('goal'), 'spoilt');
+  ada.line.cut();
+  await becomes(ada.page, () => client.connectivity.state, 'offline');
+  await ada.page.evaluate((version) => provider.board.restoreVersion(version), version);
+  await becomes(ada.page, () => map.get('goal'), 'May');
+  ada.line.mend();
+  await becomes(bo.page, () => map.get('goal'), 'May');
+});
+
 test('an export ends although the board cannot be synced, since three relays are full', async () => {
   const ada = await newUser(world, root);
   const board = await createBoard(ada);

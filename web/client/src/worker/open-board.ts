@@ -323,10 +323,10 @@ export class OpenBoard {
     return isSynced;
   }
 
-  /** A restore that compared its version with an old copy would undo only some of the later edits. */
+  /** A restore must undo the edits that the device could have read. Offline, the others are concurrent with it. */
   expectCaughtUp(): void {
     const { caughtUp, standing } = this.status();
-    if (!caughtUp && !this.isSyncingAgain && standing === 'writer')
+    if (!caughtUp && !this.isSyncingAgain && standing === 'writer' && !isOffline(this.driver))
       throw new TessellateError('unavailable', 'the board cannot be read now, so nothing was changed');
   }
 
