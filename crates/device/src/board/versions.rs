@@ -31,8 +31,10 @@ impl<D: Document> Board<D> {
         let content = &self.full.as_ref()?.content;
         let catalogue = content.catalogue();
         let tick = catalogue.next_tick(unix_s);
-        let holding = catalogue.holding_from(tick, &content.replica.pending.all_spent());
-        Some(BoardCopy { content: content.shown().encode_version(), epoch, tick, holding })
+        let mut holding = catalogue.holding_from(tick, &content.replica.pending.all_spent());
+        let content = content.shown().encode_version();
+        holding.merge(catalogue.claiming(tick, &content));
+        Some(BoardCopy { content, epoch, tick, holding })
     }
 
     /// Syncs afresh for the device's own sake. To the app a board that was synced stays so.

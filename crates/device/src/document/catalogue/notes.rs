@@ -100,8 +100,9 @@ impl Catalogue {
         Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
     }
 
-    /// Moves each removal behind the versions whose makers did not know of it.
+    /// Moves each removal behind the versions whose makers did not know of it, and each addition ahead of those that name it.
     pub fn mended(mut self) -> Catalogue {
+        self.honour_claims();
         let explicit = self.explicit_ticks();
         for ticks in self.attachments.values_mut().filter(|ticks| ticks.is_removed()) {
             let last = explicit.range(..=ticks.absent_after().unwrap_or(u64::MAX)).next_back();

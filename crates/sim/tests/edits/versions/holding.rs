@@ -130,16 +130,18 @@ fn a_board_without_versions_keeps_no_note_of_a_removed_attachment() {
 }
 
 #[test]
-#[should_panic(expected = "the version lacks an attachment that it names")]
 fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() {
     let (mut world, [ann, bob], group) = scene();
     world.settle();
     world.isolate(bob);
-    let photo = add_offline(&mut world, bob, group);
+    let [photo, unnamed] = [(); 2].map(|()| add_offline(&mut world, bob, group));
     world.set(ann, group, "photo", &photo.to_string());
     save(&mut world, ann, group).unwrap();
     world.settle();
-    remove_attachment(&mut world, ann, group, photo);
+    [photo, unnamed].into_iter().for_each(|blob| remove_attachment(&mut world, ann, group, blob));
     let read = read_attachment(&mut world, ann, group, photo);
     assert!(read.is_ok(), "the version lacks an attachment that it names");
+    assert!(read_attachment(&mut world, ann, group, unnamed).is_err());
+    (0..2).for_each(|_| super::named::erase_what_is_released(&mut world, bob, group));
+    assert_eq!([photo, unnamed].map(|blob| crate::trimmed::relays_with(&mut world, group, blob)), [5, 0]);
 }
