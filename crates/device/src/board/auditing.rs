@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
+use tessellate_wire::objection::Round;
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{BlobId, BoardId, Map, Time, Topic};
 
@@ -16,6 +17,7 @@ use super::fold::Fold;
 use super::folding::{Folding, Progress};
 use super::replica::StreamKey;
 use super::residue::has_come;
+use super::rounds::Footing;
 use super::snapshot::{Snapshot, Stance};
 use super::timers::{
     AUDIT_AGAIN_AFTER, AUDIT_BYTES_PER_S, AUDITS_SPREAD, FOLD_STALLS_AFTER, LONGEST_AUDIT_PAUSE,
@@ -104,9 +106,12 @@ impl Auditing {
         // Those that are caught up all get the notice at once.
         let spread_s = if content.is_caught_up { AUDITS_SPREAD.as_secs() } else { 0 };
         let due_s = context.calendar.best_guess() + spread_s * (256 + u64::from(context.stream.0[1])) / 256;
+        let catalogue = content.catalogue();
         self.reschedule(context, |schedule| {
             schedule.confirmed = Some(notice.blob);
-            if content.skipped.distance_to(&notice.covers) == 0 {
+            let frees_held =
+                notice.releases.iter().any(|blob| !schedule.claimed.contains(blob) && catalogue.keeps(blob));
+            if content.skipped.distance_to(&notice.covers) == 0 && !frees_held {
                 schedule.owed = None;
             } else if schedule.signed != Some(notice.blob) {
                 schedule.owed =
@@ -165,10 +170,7 @@ impl Auditing {
         // It must cover all that has been read.
         folding.is_urgent = true;
         match folding.advance(core, feed, witnesses) {
-            // Somebody has objected, or the relay is behind.
-            Progress::Read(_, inputs)
-                if inputs.round.number != content.footing.round || inputs.bases.is_empty() =>
-            {
+            Progress::Read(fold, inputs) if !is_comparable(content.footing, fold, inputs.round) => {
                 return Some(Verdict::Unknown);
             }
             Progress::Read(fold, _) if can_judge(core, content, feed) => {
@@ -271,6 +273,12 @@ fn can_judge<S: Store, D: Document>(core: &Core<S>, content: &Content<D>, feed: 
         && !content.replica.has_unreadable
         && content.replica.repeats.is_empty()
         && feed.cursor.heads().iter().all(|(log, _)| !log.is_branch())
+}
+
+/// Not if an objection is open, the relay is behind, or the own board rests on a snapshot that has been undone.
+fn is_comparable(mut footing: Footing, fold: &Fold, round: Round) -> bool {
+    footing.enter(round);
+    fold.base_round == Some(round) && footing.round == round.number && !footing.is_void
 }
 
 fn key(board: BoardId) -> Vec<u8> {

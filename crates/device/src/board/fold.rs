@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::objection::Round;
 use tessellate_wire::record::{Header, Inputs, Kind, SnapshotNotice};
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
@@ -33,6 +34,7 @@ pub(super) struct Fold {
     inherited: Vec<BlobId>,
     pub released: Set<BlobId>,
     pub base_blobs: Vec<BlobId>,
+    pub base_round: Option<Round>,
     /// Those that the bases keep for no version.
     pub freed: Set<BlobId>,
     /// The longest list of its bases.
@@ -63,6 +65,7 @@ impl Fold {
             inherited: Vec::new(),
             released: Set::default(),
             base_blobs: Vec::new(),
+            base_round: None,
             freed: Set::default(),
             retired: Retired::default(),
             has_news: false,
@@ -77,6 +80,7 @@ impl Fold {
     pub fn add_base(&mut self, base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
         self.freed.extend(base.freed());
         self.base_blobs.push(notice.blob);
+        self.base_round = self.base_round.max(Some(notice.round()));
         self.has_copied_base |= notice.inputs.is_none();
         let headers = base.pending.waiting_records().filter_map(|record| Header::of(record));
         self.authors.extend(headers.map(|header| (header.author, header.epoch)));

@@ -37,6 +37,7 @@ fn a_reader_objects_after_a_restart_and_while_the_writer_goes_on_typing() {
 fn a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed() {
     let (mut world, [ann, _], group) = watched();
     let live = add_attachment(&mut world, ann, group, 1_000);
+    world.set(ann, group, "photo", &live.to_string());
     world.expect_wrong_snapshots(ann, group);
     world.act(ann, |core| core.make_up_release(group.first_board(), live));
     snapshot(&mut world, ann, group);

@@ -1,8 +1,9 @@
 //! A version between its announcement and its listing.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, World, ms};
-use tessellate_wire::GroupId;
+use tessellate_sim::{Dev, Fate, World, ms};
+use tessellate_wire::device::Request;
+use tessellate_wire::{GroupId, Topic};
 
 use super::holding::scene;
 use super::{answer, await_saved, list, stall_uploads, sync, view};
@@ -115,4 +116,42 @@ fn a_backup_whose_upload_is_refused_leaves_the_listed_version_alone() {
     });
     world.run_for(ms(5_000));
     assert_kept_as_left(&mut world, ann, group);
+}
+
+#[test]
+#[should_panic(expected = "the board has no version")]
+fn so_does_a_copy_that_runs_while_the_listing_is_on_its_way() {
+    const QUOTA: usize = 1 << 20;
+    let mut world = super::named::world(3, QUOTA as u64);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(ann, group, "note", "work");
+    world.settle();
+    stall_uploads(&mut world, bob);
+    let version = answer(&mut world, bob, |core| core.save_version(group.into(), "final")).unwrap();
+    world.run_for(ms(1_000));
+    let copy = world.copy_device(bob);
+    world.kill(copy);
+    stall_edits(&mut world, vec![bob, copy]);
+    world.run_for(ms(20_000));
+    crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Viewer);
+    let video = world.act(ann, |core| core.add_attachment(group.into(), &vec![7; 2 * QUOTA])).unwrap();
+    world.run_for(ms(20_000));
+    world.start(copy);
+    world.run_for(ms(30_000));
+    stall_edits(&mut world, vec![copy]);
+    crate::trimmed::remove_attachment(&mut world, ann, group, video);
+    await_saved(&mut world, bob, group, version).unwrap();
+    world.stop_tampering();
+    world.run_for(ms(120_000));
+    assert_kept_as_left(&mut world, ann, group);
+}
+
+fn stall_edits(world: &mut World, devices: Vec<Dev>) {
+    world.stop_tampering();
+    world.tamper(move |packet| {
+        match devices.iter().find_map(|device| crate::request_from(packet, *device)) {
+            Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+            _ => Fate::Deliver,
+        }
+    });
 }

@@ -127,3 +127,39 @@ fn a_full_group_makes_room_after_such_a_removal() {
     add_attachment(&mut world, bob, group, 2_000);
     assert_eq!(read_attachment(&mut world, bob, group, photo), Ok(1_000));
 }
+
+#[test]
+fn a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_released_meanwhile() {
+    let (mut world, [ann, _], group) = scene();
+    let cy = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    world.settle();
+    sync(&mut world, cy, group);
+    world.isolate(cy);
+    super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    snapshot(&mut world, ann, group);
+    world.run_for(ms(60_000));
+    world.heal();
+    world.run_for(ms(400_000));
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}
+
+#[test]
+fn a_second_restore_undoes_a_removal_that_has_raced_the_first() {
+    let (mut world, [ann, bob], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    let version = save(&mut world, ann, group).unwrap();
+    world.isolate(bob);
+    remove_attachment(&mut world, ann, group, photo);
+    save(&mut world, ann, group).unwrap();
+    restore(&mut world, ann, group, version);
+    pass_hours(&mut world, 1);
+    remove_attachment(&mut world, bob, group, photo);
+    world.settle();
+    restore(&mut world, ann, group, version);
+    erase_what_is_released(&mut world, ann, group);
+    let guest = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Viewer);
+    assert_eq!(read_attachment(&mut world, guest, group, photo), Ok(1_000));
+}
