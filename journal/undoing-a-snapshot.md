@@ -69,5 +69,4 @@ A proof about the stored ciphertext that reveals nothing would escape this argum
 ## What stays
 
 - A round that takes content away needs two writing users from before the wrong snapshot, unless the board has only one.
-- A writer whose relay has already erased the right base, or lies, can begin a round from the wrong snapshot. A sole writer can confirm that. The objector keeps its edits, and can object again.
-- Nothing objects by itself. A device that has read every record could compare, at the price of downloading every snapshot.
+- A writer whose relay has already erased the right base, or lies, can begin a round from the wrong snapshot. [An audit](auditing-snapshots.md) now objects again, and the writer answers at another relay.

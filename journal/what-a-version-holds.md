@@ -39,7 +39,25 @@ Letting every upload finish is simpler, but a file that overflows the quota coul
 
 One race remains. Two copies of a device can run at once, and one may list a version between the other's sync and its release.
 A release is the only way to free the chunks, and every fold takes it as the version's end. A listing can win in every order only once folds may differ from those of release 0.6.
+Even then a snapshot could free the blob before the listing arrives. Uploading again cannot mend it, since the group is full. Each copy would have to announce its step and sync before it acts, which adds a sync to every version and is not built.
+`so_does_a_copy_that_runs_while_the_listing_is_on_its_way` shows the race.
 
 ## What else stays
 
-A snapshot that two writers of release 0.6 sign goes by the removal's tick alone. A version that is made offline lacks a file which a snapshot has released before the version arrives.
+A snapshot can release a held file, if two writers of release 0.6 sign it or the version's maker is offline. [An audit](auditing-snapshots.md) then objects, and the new round takes the release back.
+After a day that cannot work. To everyone else, a maker that is cut off looks like one that has made no version, and relays have promised to erase a removed file.
+
+Relays are told of 32,768 held attachments at most. They search that list for each fetch, so a longer one needs a row for each hold. No test shows the limit, since the work of removing grows with the square of the count.
+
+## Why an editor with changed code can still end a version
+
+Binding releases to admins would make the test pass, and protect nothing. Reading the code showed four ways, and a fix must close all. None is built.
+
+| The editor can | What closes it |
+|---|---|
+| Release the blob | The roster must keep past admins, so that all folds judge a release alike. Editors release named blobs today for refused drafts, orphaned drafts and opened versions, and each needs a rule. |
+| Write a greater entry for the blob, with no name and an old date, which honest writers then thin | The blob's id must commit to its entry. |
+| Make up automatic versions that displace the true ones | Versions need dates that relays have signed. |
+| Note that its attachments were absent, and remove them | The version must list its attachments itself. |
+
+The second and the last change what folds contain, so they need groups without release 0.6. Having an admin's device upload a wrongly ended version again needs no such change. But it works only if that device is online within the day, and it would bring back what an admin who has since been demoted had deleted.

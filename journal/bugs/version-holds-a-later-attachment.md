@@ -19,6 +19,4 @@ The note precedes its author's edits that name the attachment. If another member
 **What the fix broke.** A board without versions still made no note of a removal, so snapshots kept the first note for good. Every removal now has one.
 And a board with nothing but an attachment now has an edit, so it is listed and unread. The seeds' reader had never opened such boards, and 4 of 12,000 seeds said that it "marks a board that it has read". It now reads them.
 
-**What stays.** A version still lacks a file whose id another member got outside the board and named before the note arrived. `a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note` shows that. Three fixes were weighed, and none was built.
-To hold the file in every version that its author had not seen brings the leak above back. To note each string in the board that looks like an id would show newcomers deleted hashes and keys for good.
-The maker could keep such strings to itself and claim the file when its note comes, but only if it reads the board before the file is removed and released.
+It also left [a file that was named early](version-lacks-a-file-named-early.md) out of the version.

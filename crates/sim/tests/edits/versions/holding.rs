@@ -131,11 +131,15 @@ fn a_board_without_versions_keeps_no_note_of_a_removed_attachment() {
 
 #[test]
 fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() {
+    name_early(|photo| photo.to_string());
+}
+
+fn name_early(spell: fn(BlobId) -> String) {
     let (mut world, [ann, bob], group) = scene();
     world.settle();
     world.isolate(bob);
     let [photo, unnamed] = [(); 2].map(|()| add_offline(&mut world, bob, group));
-    world.set(ann, group, "photo", &photo.to_string());
+    world.set(ann, group, "photo", &spell(photo));
     save(&mut world, ann, group).unwrap();
     world.settle();
     [photo, unnamed].into_iter().for_each(|blob| remove_attachment(&mut world, ann, group, blob));
@@ -144,4 +148,10 @@ fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() 
     assert!(read_attachment(&mut world, ann, group, unnamed).is_err());
     (0..2).for_each(|_| super::named::erase_what_is_released(&mut world, bob, group));
     assert_eq!([photo, unnamed].map(|blob| crate::trimmed::relays_with(&mut world, group, blob)), [5, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the version lacks an attachment that it names")]
+fn so_it_does_if_the_app_encodes_ids() {
+    name_early(|photo| format!("{:?}", photo.bytes()));
 }

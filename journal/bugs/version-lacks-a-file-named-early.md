@@ -1,0 +1,20 @@
+# A version lacked a file that was named before its author came online
+
+A model tester found it. Bob adds a file offline and sends its id by chat. Ann puts the id on the board and saves a version. Once the file is removed, relays erase it.
+
+**Cause.** A version held only the attachments whose notes its maker had read.
+
+| Option | Verdict |
+|---|---|
+| Hold the file in every version that its author had not seen | It brings [a leak](version-holds-a-later-attachment.md) back. |
+| Note each string that looks like an id | Newcomers would see deleted hashes and keys for good. |
+| The maker remembers such strings, or the author searches the versions that it missed | Either may be away until the file is released. |
+| Note 48 bits of each such string's hash | Chosen. It works in any order and with anyone away. |
+
+**Fix.** The hashes lie in a field that folds of release 0.6 already merge and prune, so no feature is needed. Readers date the attachment by the first version that has its hash.
+
+**Test.** `a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note`.
+
+**Cost.** One pass over the version, and about 14 bytes in snapshots for each unknown string in each version, up to 256. A newcomer who already has such a string can tell that the board once had it.
+
+**What stays.** An id that the app has encoded is not found, which `so_it_does_if_the_app_encodes_ids` shows. Only the app could name it. Among over 256 unknown strings, the id may be left out too.
