@@ -14,4 +14,4 @@
 
 **Cost.** One small edit by the deleter.
 
-**Still open.** Later words and changes in a shape that the restore does bring back are dropped with its kept copy. The page cannot tell them from what the version has, since a restore's copies have new ids. `Undo brings back the later words of a text that a restore has brought back` shows it.
+**Later words** in a shape that the restore does bring back were still dropped with its kept copy. The page now keeps them until the Undo, and [tells them from the restore's copies](../restores-that-name-their-originals.md). `Undo brings back the later words of a text that a restore has brought back` shows it. A Redo after that leaves them on the board.

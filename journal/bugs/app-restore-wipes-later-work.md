@@ -21,4 +21,6 @@
 
 **Cost.** The restore reads one more version.
 
-**Still open.** Words that are typed in those seconds into a canvas text which the restore deletes go with that text, as they do when somebody deletes it.
+**Words typed meanwhile** into a canvas text which the restore deletes went with that text. The restore now leaves such a text's place on the board, where it does not show without words. `words stand that are typed into a text just as a restore deletes it` shows it.
+
+**A restore also gave up** whenever `synced` was false for a moment, as during a large paste. It now goes by the connection alone. This was found by reading.

@@ -1,6 +1,6 @@
 # Two restores at once double text
 
-**Open.** The developers found it, and the manual names it.
+**Partly open.** The developers found it, and the manual names it.
 
 **How it shows.** "Launch" is shortened to "Lau", and two members restore the earlier version at once. The board reads "Launchnchnch".
 
@@ -8,4 +8,8 @@
 
 **Failed attempt.** We [gave equal restores the same ids](../restoring-inside-editors.md#two-restores-at-once). A model tester showed that one member's undo then erased the other's saved work, and that different words could share an id. We undid it.
 
-**Tests.** "undoing a restore spares that of another member" in `web/tests/versions.test.ts`. Its inner test shows this bug, and is expected to fail.
+**Fix.** [Each copy names its original](../restores-that-name-their-originals.md), and a synced provider drops all but one copy of a letter or plain value.
+
+**Still open.** Nested types stay doubled. To drop one would erase what its restorer has typed into it offline, as the failed attempt did. A model tester showed that BlockNote then deletes the whole block, which the version still has.
+
+**Tests.** `two restores at once bring text back once`, and `two restores at once bring a nested type back once`, which is expected to fail.

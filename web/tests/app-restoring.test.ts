@@ -130,3 +130,16 @@ test('a preview gets an image that comes late', async () => {
   bo.line.kbitPerS = Infinity;
   await eventually(async () => assert.notEqual(await picture.getAttribute('src'), grey));
 });
+
+test('Undo takes back one’s own restore, with an image that it took off', async () => {
+  const { ada, bo, link } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
+  await pasteNoise(ada, [750, 400], 100);
+  await loadsImage(bo);
+  await restore(ada);
+  await hasRestored(ada);
+  await bo.seesShapes(['ellipse']);
+  await ada.sees('Saved');
+  await ada.click('Undo');
+  await bo.seesShapes(['ellipse', 'image']);
+  await loadsImage(await arrive(world, 'Cy', link));
+});

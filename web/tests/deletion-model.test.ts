@@ -4,97 +4,10 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
 import * as prng from 'lib0/prng';
-import * as Y from 'yjs';
 
-import { ownDeletions } from '../app/src/deleted-words.js';
-import { dropSurplusWords } from '../app/src/restored.js';
-import { ShapeStore } from '../app/src/whiteboard/store.js';
-import { typeInto } from '../app/src/whiteboard/texts.js';
+import { FIRST, IDS, type Member, assertGone, meet, newBoard } from './support/member.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 300);
-const IDS = ['one', 'two'];
-const FIRST = 'ab😀cd';
-
-class Member {
-  readonly doc = new Y.Doc();
-  readonly store: ShapeStore;
-  /** The board's updates without this page's memory, as a snapshot has them. */
-  readonly shared = new Y.Doc();
-
-  constructor(client: number) {
-    this.doc.clientID = client;
-    this.store = new ShapeStore(this.doc, undefined, String(client));
-    this.doc.on('update', (update: Uint8Array) => Y.applyUpdate(this.shared, update));
-  }
-
-  words(id = 'one'): string | undefined {
-    return this.store.read().get(id)?.originalText as string | undefined;
-  }
-
-  step(edit: () => void): void {
-    this.store.history.stopCapturing();
-    this.doc.transact(edit, this.store);
-  }
-
-  delete(id = 'one'): void {
-    this.step(() => this.store.delete([id]));
-  }
-
-  type(at: number, remove: number, insert: string, id = 'one'): void {
-    const text = this.store.openText(id);
-    this.step(() => {
-      text.delete(at, remove);
-      typeInto(text, at, insert);
-    });
-  }
-
-  link(link: string, id = 'one'): void {
-    this.step(() => this.store.write([{ id, before: {}, after: { link } }]));
-  }
-
-  undo(): void {
-    this.store.history.undo();
-    this.tidy();
-  }
-
-  redo(): void {
-    this.store.redo();
-    this.tidy();
-  }
-
-  hear(other: Member): void {
-    Y.applyUpdate(this.doc, Y.encodeStateAsUpdate(other.shared, Y.encodeStateVector(this.doc)));
-    this.tidy();
-    this.store.settle();
-  }
-
-  private tidy(): void {
-    this.store.read();
-    dropSurplusWords(this.doc, [ownDeletions(this.doc)]);
-  }
-}
-
-function meet(members: Member[]): void {
-  for (let round = 0; round < 3; round++) for (const from of members) for (const to of members) to.hear(from);
-}
-
-/** The texts' maker is none of them, so no Undo takes those back. */
-function newBoard(clients = [1, 2, 3]): [Member, Member, Member] {
-  const [maker, members] = [new Member(0), clients.map((client) => new Member(client))];
-  maker.store.write(IDS.map((id) => ({ id, after: { type: 'text', originalText: FIRST, link: 'first' } })));
-  for (const member of members) member.hear(maker);
-  return members as [Member, Member, Member];
-}
-
-function assertGone({ shared }: Member, id: string, message?: string): void {
-  const changes = shared.getArray<unknown[]>('changes').toArray();
-  const left = [
-    [...shared.getMap('shapes').keys()].find((key) => key.endsWith(id)),
-    shared.getText(`text/${id}`).toJSON(),
-    changes.filter(([shape]) => shape === id),
-  ];
-  assert.deepEqual(left, [undefined, '', []], message);
-}
 
 test('a deleted text leaves nothing in the document, and is whole once all have undone their deletions', () => {
   for (let seed = 0; seed < SEEDS; seed++) {
@@ -295,68 +208,11 @@ test('a copy of an older edit by version 0.3 does not rank with a later one that
   }
 });
 
-/** What restoring a version with only the first text does to an erased board. */
-function restoreFirstText({ doc }: Member, words: string): void {
-  doc.transact(() => {
-    doc.getArray('deletions').delete(0, doc.getArray('deletions').length);
-    doc.getMap('shapes').set('one', { type: 'text', originalText: '' });
-    doc.getText('text/one').insert(0, words);
-  });
-}
-
-test('Undo brings back the deleted shapes that a restore has not', () => {
+test('words that two have deleted stay away while one of them is absent', { todo }, () => {
   const [ada, bo, cy] = newBoard();
-  bo.step(() => bo.store.delete(IDS));
+  for (const member of [ada, bo]) member.type(0, 2, '');
   meet([ada, bo, cy]);
-  restoreFirstText(ada, 'ab');
-  meet([ada, bo, cy]);
-  assert.equal(cy.words('one'), 'ab');
-  assertGone(cy, 'two');
-  bo.undo();
-  meet([ada, bo, cy]);
-  assert.deepEqual([cy.words('one'), cy.words('two')], ['ab', FIRST]);
-  bo.redo();
-  meet([ada, bo, cy]);
-  assert.equal(cy.words('one'), 'ab');
-  assertGone(cy, 'two');
-});
-
-test('what a deleter does about one restore hides nothing that the next brings back', () => {
-  for (const hasLeft of [false, true]) {
-    const [ada, bo] = newBoard();
-    bo.delete();
-    meet([ada, bo]);
-    ada.doc.getArray('deletions').delete(0);
-    bo.hear(ada);
-    restoreFirstText(ada, 'ab');
-    ada.hear(bo);
-    if (hasLeft) ada.store.eraseDeletedBy(['2']);
-    else meet([ada, bo]);
-    assert.equal(ada.words(), 'ab');
-    if (hasLeft) continue;
-    bo.undo();
-    assert.equal(bo.words(), 'ab');
-  }
-});
-
-const UNTRACED_COPIES = { todo: 'a known issue: nothing says which letters a restore has copied' };
-
-test('Undo brings back the later words of a text that a restore has brought back', UNTRACED_COPIES, () => {
-  const [ada, bo] = newBoard();
-  bo.delete();
-  meet([ada, bo]);
-  restoreFirstText(ada, 'ab');
-  meet([ada, bo]);
-  bo.undo();
-  assert.equal(bo.words(), FIRST);
-});
-
-test('Undo does not double the words that a restore has brought back', UNTRACED_COPIES, () => {
-  const [ada, bo] = newBoard();
-  bo.type(4, 2, '');
-  meet([ada, bo]);
-  ada.doc.getText('text/one').insert(4, 'cd');
-  meet([ada, bo]);
-  bo.undo();
-  assert.equal(bo.words(), FIRST);
+  ada.undo();
+  meet([ada, cy]);
+  assert.equal(cy.words(), '😀cd');
 });

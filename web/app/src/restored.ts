@@ -1,8 +1,10 @@
 // Yjs undoes a deletion by typing the words again, so they come back even if someone else deleted them too, and twice
 // if both undo. Each Undo therefore notes what it copied. Every editor deletes all copies of a letter but one, and one
 // whose own deletion of the letter still stands deletes that too. The notes also let whoever typed a letter, or
-// changed a shape, undo that after someone else's Undo has copied it.
+// changed a shape, undo that after someone else's Undo has copied it. A restore's copies need no notes, and no earlier
+// deletion stands against them.
 
+import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import {
@@ -23,6 +25,7 @@ type Entry = [client: number, clock: number, length: number, copyClient: number,
 interface Copy {
   of: Run;
   made: Run;
+  isByRestore?: true;
 }
 
 /** A copy of what was first typed, with the copies that led to it, oldest first. */
@@ -73,26 +76,52 @@ export function noteCopies(doc: Y.Doc, items: Copied[]): void {
 export const countCopies = (doc: Y.Doc): number =>
   KINDS.reduce((sum, kind) => sum + entriesIn(doc, kind).length, 0);
 
-/** The runs, with all that is the same letter or change by anyone's Undo. */
-export function copiesOf(doc: Y.Doc, runs: Run[]): Run[] {
-  const copies = KINDS.flatMap((kind) => notedIn(doc, kind));
+/** The runs, with all that is the same letter or change by anyone's Undo, or by one of these restores. */
+export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[] {
+  const copies = [...KINDS.flatMap((kind) => notedIn(doc, kind)), ...byRestores];
   const found = [...runs, ...runs.flatMap((run) => traceBack(run, copies)).map(({ of }) => of)];
   const copied: Run[] = [];
-  for (const { of, made } of copies) {
-    const parts = runsIn(
-      setOf([...found, ...copied].map((run) => overlap(of, run)).filter((part) => !!part)),
+  for (let fresh = found; fresh.length > 0; copied.push(...fresh)) {
+    const next = copies.flatMap(({ of, made }) =>
+      fresh.map((run) => overlap(of, run)).filter((part) => !!part).map((part) => moved(part, of, made)),
     );
-    copied.push(...parts.map((part) => moved(part, of, made)));
+    fresh = copied.reduce(without, runsIn(setOf(next)));
   }
   return [...runs, ...copied];
+}
+
+/** What restores have copied in the texts and arrays that these runs are in. */
+export function restoredBeside(doc: Y.Doc, runs: Run[]): Copy[] {
+  const all = restoredCopies(doc);
+  const parents = new Set<unknown>();
+  for (const [client, start, length] of all.length > 0 ? runs : []) {
+    for (let clock = start; clock < start + length; ) {
+      const item = Y.getItem(doc.store, Y.createID(client, clock));
+      parents.add(item.parent);
+      clock = item.id.clock + item.length;
+    }
+  }
+  return all
+    .filter(({ copy }) => parents.has(Y.getItem(doc.store, copy).parent))
+    .map(({ original, copy, length }) => ({
+      of: [original.client, original.clock, length],
+      made: [copy.client, copy.clock, length],
+      isByRestore: true,
+    }));
 }
 
 /** Returns a way to stop. */
 export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
   // An edit made inside an observer would count as part of the transaction that is observed.
   const callSoon = () => queueMicrotask(listener);
+  // Each restore is a new client.
+  const heedClients = ({ beforeState, afterState }: Y.Transaction) => afterState.size > beforeState.size && callSoon();
   entriesIn(doc, 'words').observe(callSoon);
-  return () => entriesIn(doc, 'words').unobserve(callSoon);
+  doc.on('afterTransaction', heedClients);
+  return () => {
+    entriesIn(doc, 'words').unobserve(callSoon);
+    doc.off('afterTransaction', heedClients);
+  };
 }
 
 /**
@@ -100,32 +129,40 @@ export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
  * and leave no copy.
  */
 export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
-  const copies = copiesIn(doc);
-  if (copies.length === 0) return;
+  const undone = copiesIn(doc);
+  if (undone.length === 0) return;
+  const byRestores = restoredBeside(doc, undone.map(({ made }) => made));
   const standing = deletions.flatMap(({ clients, runs }) =>
-    copies.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
+    undone.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
   );
-  const settled = standing.flatMap((run) => traceBack(run, copies)).map(({ of }) => of);
+  const deleted = standing.flatMap((run) => traceBack(run, undone)).map(({ of }) => of);
   // All rank the copies alike. The longest wins, since a copy sits where its first letter was. A copy of a copy ranks
   // as that did, or two editors who had heard of different ones could each delete the one that the other kept.
-  const ranks = new Map(copies.toSorted((a, b) => b.made[2] - a.made[2]).map((copy, at) => [copy, at]));
+  // What came by more restores wins, since somebody's deletion may yet take the other.
+  const copies = [...byRestores, ...undone.toSorted((a, b) => b.made[2] - a.made[2])];
+  const countRestores = ({ through }: Traced) => through.filter(({ isByRestore }) => isByRestore).length;
+  const ranks = new Map(copies.map((copy, at) => [copy, at]));
   const byRank = (a: Traced, b: Traced) => {
     const fork = a.through.findIndex((copy, at) => copy !== b.through[at]);
     const rankOf = ({ through }: Traced) => ranks.get(through[fork] as Copy) ?? -1;
-    return rankOf(a) - rankOf(b);
+    return countRestores(b) - countRestores(a) || rankOf(a) - rankOf(b);
   };
   doc.transact((transaction) => {
     const shown = (run: Run) => wordsIn(transaction, run).filter(({ deleted }) => !deleted);
-    const runs = copies.flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf))));
-    const surplus: Run[] = [];
-    for (const { of, made } of runs.flatMap((run) => traceBack(run, copies)).sort(byRank)) {
-      for (const run of settled) {
+    const trace = (copies: Copy[]) =>
+      copies.flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf)))).flatMap((run) => traceBack(run, copies));
+    const drop = ({ of, made }: Copy, letters: Run[]) => {
+      for (const run of letters) {
         const part = overlap(of, run);
-        if (part) surplus.push(moved(part, of, made));
+        if (part) deleteItems(transaction, shown(moved(part, of, made)));
       }
-      settled.push(of);
+    };
+    for (const copy of trace(undone)) drop(copy, deleted);
+    const settled: Run[] = [];
+    for (const copy of trace(copies).sort(byRank)) {
+      drop(copy, settled);
+      settled.push(copy.of);
     }
-    deleteItems(transaction, surplus.flatMap(shown));
   });
 }
 
@@ -148,19 +185,19 @@ function notedIn(doc: Y.Doc, kind: Kind): Copy[] {
     .map(([client, clock, length, ...copy]) => ({ of: [client, clock, length], made: [...copy, length] }));
 }
 
-/** Splits the run by the letters that were first typed, through any number of Undos. */
+/** Splits the run by the letters that were first typed, through any number of copies. */
 function traceBack(run: Run, copies: Copy[]): Traced[] {
-  let parts: Traced[] = [{ of: run, made: run, through: [] }];
-  for (let at = copies.length - 1; at >= 0; at--) {
-    const copy = copies[at] as Copy;
-    if (!parts.some(({ of }) => overlap(of, copy.made))) continue;
-    parts = parts.flatMap(({ of, made, through }) => {
-      const shared = overlap(of, copy.made);
-      if (!shared) return [{ of, made, through }];
-      const rest = without([of], shared).map((side) => ({ of: side, made: moved(side, of, made), through }));
-      const earlier = { of: moved(shared, copy.made, copy.of), made: moved(shared, of, made) };
-      return [...rest, { ...earlier, through: [copy, ...through] }];
-    });
+  const [traced, due]: [Traced[], Traced[]] = [[], [{ of: run, made: run, through: [] }]];
+  for (const part of due) {
+    const { of, made, through } = part;
+    const copy = copies.findLast((copy) => overlap(of, copy.made) && !through.includes(copy));
+    const shared = copy && overlap(of, copy.made);
+    if (!shared) {
+      traced.push(part);
+      continue;
+    }
+    for (const side of without([of], shared)) due.push({ of: side, made: moved(side, of, made), through });
+    due.push({ of: moved(shared, copy.made, copy.of), made: moved(shared, of, made), through: [copy, ...through] });
   }
-  return parts;
+  return traced;
 }

@@ -4,9 +4,12 @@ import * as Y from 'yjs';
 
 import { noteDeletedWords } from './deleted-words';
 import { type Run, deleteItems, itemsIn, runOf, runsIn, setOf } from './letter-runs';
-import { copiesOf, countCopies, noteRestored } from './restored';
+import { copiesOf, countCopies, noteRestored, restoredBeside } from './restored';
 
 type Step = Y.UndoManager['undoStack'][number];
+
+/** The origin of this user's restores, each of which is a step of its own. */
+export const RESTORING = Symbol('restoring');
 
 export class UndoHistory extends Y.UndoManager {
   /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
@@ -17,6 +20,9 @@ export class UndoHistory extends Y.UndoManager {
     super(...parameters);
     noteRestored(this);
     noteDeletedWords(this);
+    this.addTrackedOrigin(RESTORING);
+    for (const event of ['beforeTransaction', 'afterTransaction'] as const)
+      this.doc.on(event, ({ origin }: Y.Transaction) => origin === RESTORING && this.stopCapturing());
     this.doc.on('beforeTransaction', (transaction) => {
       if (transaction.origin !== this || !(this.undoing || this.redoing)) return;
       const steps = this.undoing ? this.undoStack : this.redoStack;
@@ -57,7 +63,8 @@ export class UndoHistory extends Y.UndoManager {
     steps.splice(1);
     const [step] = steps;
     // Yjs knows only of the copies that this page's own Undo has made.
-    if (step) step.insertions = setOf(copiesOf(this.doc, runsIn(step.insertions)));
+    const made = step ? runsIn(step.insertions) : [];
+    if (step) step.insertions = setOf(copiesOf(this.doc, made, restoredBeside(this.doc, made)));
     const taken = take();
     if (step) this.takenBack.delete(step);
     const reverse = (steps === this.undoStack ? this.redoStack : this.undoStack).at(-1);

@@ -10,6 +10,7 @@ import { TessellateError, errorOf } from './errors.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
+import { DoubledCopies } from './restored-copies.js';
 import { StrandedSubdocuments, type Subdocuments, giveOwnClientId, watchersOf } from './subdocuments.js';
 import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
@@ -68,6 +69,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   /** Set if another provider has made this one for a subdocument. */
   private readonly outer: SyncedSubdocuments | undefined;
   private readonly undoneOrder: UndoneOrder;
+  private readonly doubledCopies: DoubledCopies;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
   /** Restores take turns, since two that start from one state would both insert what it lacks. */
@@ -99,6 +101,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
     this.undoneOrder = new UndoneOrder(doc, this);
+    // Until it is synced, the undoing of one of the restores may still be on its way.
+    this.doubledCopies = new DoubledCopies(doc, () => this.synced && this.writable);
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
       outermost: subdocs ? this.board.id : makers.get(options)?.board,
       receive: (message, before) => this.receive(message, before),
@@ -220,7 +224,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
    * Like {@link Board.restoreVersion}, but as a transaction of the document with this origin, which an undo manager can
    * track. If the board was kept as a version first, `keptAs` names that, and nothing written after it is deleted.
    */
-  async restoreVersion(id: VersionId, origin: unknown = null, keptAs?: VersionId): Promise<void> {
+  restoreVersion(id: VersionId, origin: unknown = null, keptAs?: VersionId): Promise<void> {
+    return this.restoreVersionWith(id, (update) => Y.applyUpdate(this.doc, update, origin), keptAs);
+  }
+
+  /** The same, but `apply` puts the update into the document, so that it can change more in the same transaction. */
+  async restoreVersionWith(id: VersionId, apply: (update: Uint8Array) => void, keptAs?: VersionId): Promise<void> {
     check.text({ id }, { keptAs });
     const expectConnected = () => {
       if (!this.courier.isConnected)
@@ -230,7 +239,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const restored = this.lastRestore.then(async () => {
       const update = await this.client.tab.call('prepareRestore', this.board.id, id, keptAs);
       expectConnected();
-      Y.applyUpdate(this.doc, update, origin);
+      apply(update);
     });
     this.lastRestore = restored.catch(() => undefined);
     return restored;
@@ -261,6 +270,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.courier.hasGivenUp && !this.doc.isDestroyed && !this.outer)
       for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
+    this.doubledCopies.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
@@ -347,6 +357,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.toldSaveState !== toldSaveState) this.outer?.handleSaveState(this);
     // A document that cannot be encoded, or a client that has closed, is reported elsewhere.
     if (this.synced && this.undoneOrder.isDue) this.checkOrder().catch(() => undefined);
+    this.doubledCopies.dropSoon();
 
     if (this.status !== status) this.emit('status', [{ status: this.status }]);
     if (this.cutOff !== cutOff) this.emit('cut-off', [this.cutOff]);

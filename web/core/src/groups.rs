@@ -200,6 +200,7 @@ impl Core {
     #[wasm_bindgen(js_name = nextRecoveryKey)]
     pub fn next_recovery_key(&mut self, current: &str) -> Result<String> {
         let current: RecoveryKey = current.parse()?;
+        self.device.membership().check_key(&current)?;
         Ok(self.device.with_membership(|_, host| current.successor(host.rng()))?.to_string())
     }
 

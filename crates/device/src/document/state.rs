@@ -253,7 +253,7 @@ impl BoardState {
         Union { forgotten: None, catalogue: Catalogue::default(), ..self.gather(&[]).0 }.pruned().encode()
     }
 
-    /// The update after which the board shows what `version` does. Its client id is the first unused one from `client` on.
+    /// The update after which the board shows what `version` does. Its client ids follow from `client`, which is random.
     pub fn restoring_update(
         &self,
         version: &[u8],
@@ -261,8 +261,7 @@ impl BoardState {
         client: u32,
     ) -> Result<Vec<u8>, BadUpdate> {
         Outline::of(version)?;
-        let is_unused = |client: &u64| !self.held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
-        let (client, board) = ((client.into()..).find(is_unused).expect("few are used"), self.encode());
+        let board = self.encode();
         let spared = kept
             .map(Outline::of)
             .transpose()?
@@ -271,6 +270,7 @@ impl BoardState {
             &self.gate.tree(version),
             &self.gate.tree(&board),
             &spared.unwrap_or_default(),
+            &self.held,
             client,
         ))
     }

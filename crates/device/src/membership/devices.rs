@@ -255,7 +255,8 @@ impl Membership {
         }
     }
 
-    pub(super) fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {
+    /// Refuses another user's key, and one that has been replaced.
+    pub fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {
         match key.user() == self.identity().user() {
             false => Err(Error::Invalid("the recovery key is another user's".into())),
             true if self.is_replaced(key) => Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string())),

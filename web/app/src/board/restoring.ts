@@ -2,23 +2,22 @@ import type { TessellateProvider, VersionId } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { type StoredImage, imagesIn } from '../whiteboard/images';
-import { deleteWhere, filesOfShapes } from '../whiteboard/store';
+import { filesOfShapes } from '../whiteboard/store';
+import { applyRestore } from './restoring-edit';
+
+const OUTAGE_EVENTS = ['status', 'cut-off'] as const;
 
 /** Keeps the board as it is, and then has it show the version. */
 export async function restore(provider: TessellateProvider, id: VersionId): Promise<void> {
   const { board } = provider;
-  // An outage can last for hours, and by then nobody expects the restore.
+  // An outage can last for hours, and by then nobody expects the restore. A board that only lags has had none.
   let wasCutOff = false;
-  const noteSync = (isSynced: boolean) => void (wasCutOff ||= !isSynced);
+  const noteOutage = () => void (wasCutOff ||= provider.status !== 'connected' || provider.cutOff);
   const expectNoOutage = () => {
     if (wasCutOff) throw new Error('the connection was lost before the restore');
   };
   const version = new Y.Doc();
-  const joinIn = ({ origin }: Y.Transaction) => {
-    if (origin === version) dropLaterDeletions(provider.doc, version);
-  };
-  provider.on('synced', noteSync);
-  provider.doc.on('beforeTransaction', joinIn);
+  for (const event of OUTAGE_EVENTS) provider.on(event, noteOutage);
   try {
     // Nothing is kept for a version that cannot be had.
     Y.applyUpdate(version, await board.version(id));
@@ -32,22 +31,10 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     });
     expectNoOutage();
     const images = storeDoomedImages(provider, version);
-    await provider.restoreVersion(id, version, keptAs);
+    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update), keptAs);
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
-    provider.off('synced', noteSync);
-    provider.doc.off('beforeTransaction', joinIn);
-  }
-}
-
-/** The restore would spare the newest of these as work, and they would hide the shapes that it brings back. */
-function dropLaterDeletions(doc: Y.Doc, version: Y.Doc): void {
-  for (const name of ['deletions', 'erased']) {
-    const earlier = new Set(version.getArray(name).map((entry) => JSON.stringify(entry)));
-    deleteWhere(
-      doc.getArray(name),
-      doc.getArray(name).map((entry) => !earlier.has(JSON.stringify(entry))),
-    );
+    for (const event of OUTAGE_EVENTS) provider.off(event, noteOutage);
   }
 }
 

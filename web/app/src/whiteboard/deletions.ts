@@ -6,6 +6,7 @@ import * as Y from 'yjs';
 
 import { type Content, type Run, addItem, deleteItems, itemsIn, runOf, runsIn } from '../letter-runs';
 import { type Copied, noteCopies } from '../restored';
+import { RESTORING } from '../undo-history';
 import { keyForCopy, madeShapes, parseKey } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
@@ -16,6 +17,8 @@ interface Kept {
   shape: string;
   id: Y.ID;
   content: Y.Item['content'];
+  /** A restore has brought the shape back, perhaps as it was earlier, so this waits for an Undo. */
+  isOvertaken?: boolean;
 }
 
 export class Deletions {
@@ -64,19 +67,19 @@ export class Deletions {
   }
 
   /**
-   * Restoring a version takes entries out too. It brings its own copies of the shapes that it has, so the kept ones must
-   * go. This visit may have the last copy of the others.
+   * Restoring a version takes entries out too. It brings its own copies of the shapes that it has. This visit may
+   * have the last copy of the others, and of what was done to any since the version.
    */
   readonly heedRestore = (transaction: Y.Transaction): void => {
     const types: Map<unknown, unknown> = transaction.changed;
     if (types.has(this.erased)) this.erasedIds = undefined;
-    if (transaction.local || this.kept.length === 0) return;
+    if ((transaction.local && transaction.origin !== RESTORING) || this.kept.length === 0) return;
     const unrestored = types.has(this.doc.getMap('shapes')) ? this.ownUnrestored() : [];
     if (!types.has(this.entries) && unrestored.length === 0) return;
     const made: Map<unknown, unknown> = madeShapes(this.doc);
     for (const shape of unrestored) if (made.has(shape)) this.returned.add(shape);
     const own = this.ownIds();
-    this.kept = this.kept.filter(({ shape }) => own.has(shape) || !made.has(shape));
+    for (const kept of this.kept) kept.isOvertaken ||= !own.has(kept.shape) && made.has(kept.shape);
     const left = new Set<unknown>(this.kept.map(({ shape }) => shape).filter((shape) => !own.has(shape)));
     for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
       itemsIn(transaction, run),
@@ -87,7 +90,7 @@ export class Deletions {
         const shapes = [...entry[1], ...unrestoredIn(entry)].filter(
           (shape): shape is string => left.has(shape) && !this.final().has(shape),
         );
-        for (const shape of shapes) this.returned.delete(shape);
+        for (const shape of shapes) this.returned[made.has(shape) ? 'add' : 'delete'](shape);
         if (shapes.length > 0) this.unrestored.push([Y.createID(id.client, id.clock + at), shapes]);
       }
     }
@@ -109,9 +112,11 @@ export class Deletions {
       );
 
     const taken = found.filter(([shape]) => !erased.has(shape));
-    const back = this.kept.filter(({ shape }) => !own.has(shape) && !erased.has(shape));
+    const undoable = new Set(this.leftByRestores());
+    const isHeld = ({ shape, isOvertaken }: Kept) => own.has(shape) || (isOvertaken && undoable.has(shape));
+    const back = this.kept.filter((kept) => !isHeld(kept) && !erased.has(kept.shape));
     if (taken.length + back.length === 0) return;
-    this.kept = this.kept.filter(({ shape }) => own.has(shape));
+    this.kept = this.kept.filter(isHeld);
     this.doc.transact((transaction) => {
       for (const [shape, run] of taken) {
         const items = itemsIn(transaction, run);
@@ -161,9 +166,14 @@ export class Deletions {
   }
 
   private ownUnrestored(): unknown[] {
+    return this.leftByRestores().filter((shape) => !this.returned.has(shape));
+  }
+
+  /** The shapes whose deletion this visit can still undo, although a restore has taken out its entry. */
+  private leftByRestores(): unknown[] {
     const written = this.list().flatMap((entry) => (entry[0] === this.visit ? unrestoredIn(entry) : []));
     const due = this.unrestored.flatMap(([, shapes]) => shapes);
-    return [...written, ...due].filter((shape) => !this.returned.has(shape));
+    return [...written, ...due];
   }
 
   private idsOf(isMeant: (deleter: string) => boolean): Set<unknown> {
@@ -176,7 +186,7 @@ export class Deletions {
 }
 
 /** All that the document has of these shapes. */
-function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape: string, run: Run][] {
+export function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape: string, run: Run][] {
   const found: [string, Run][] = [];
   for (const map of [doc.getMap('shapes'), copiedTextsIn(doc)])
     for (const [key, item] of map._map) {
@@ -194,7 +204,7 @@ function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape: string
   return found;
 }
 
-function* shownIn(list: { _start: Y.Item | null }): Generator<Y.Item> {
+export function* shownIn(list: { _start: Y.Item | null }): Generator<Y.Item> {
   for (let item = list._start; item; item = item.right) if (!item.deleted) yield item;
 }
 

@@ -4,6 +4,7 @@ import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 import type * as Y from 'yjs';
 
 import { SETTLING_EVENTS, afterOtherVisits, isSettled } from '../board/visits';
+import { RESTORING } from '../undo-history';
 import { type StoredImage, awaitedFiles, filesIn, stopAwaiting, storedImages } from './images';
 import { type ShapeStore, filesOfShapes } from './store';
 
@@ -60,8 +61,8 @@ export function bindErasing(client: Tessellate, provider: TessellateProvider, st
     if (isBound && provider.writable) store.settle();
   };
   // An edit made inside an observer would count as part of the transaction that is observed.
-  const settleSoon = ({ local }: Y.Transaction) => {
-    if (!local) queueMicrotask(settle);
+  const settleSoon = ({ local, origin }: Y.Transaction) => {
+    if (!local || origin === RESTORING) queueMicrotask(settle);
   };
   const freeSoon = () => queueMicrotask(() => isBound && free());
 

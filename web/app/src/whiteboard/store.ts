@@ -5,8 +5,8 @@
 
 import * as Y from 'yjs';
 
-import { type Run, runsIn, setOf, without } from '../letter-runs';
-import { UndoHistory } from '../undo-history';
+import { type Run, runOf, runsIn, setOf, without } from '../letter-runs';
+import { RESTORING, UndoHistory } from '../undo-history';
 import { Deletions } from './deletions';
 import { madeShapes, parseKey } from './made-shapes';
 import { copyOldText, readText, textOf, writeText } from './texts';
@@ -75,7 +75,14 @@ export class ShapeStore {
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
-    this.history.on('stack-item-added', ({ stackItem, type }) => {
+    this.history.on('stack-item-added', ({ stackItem, type, origin }) => {
+      // A copy of somebody's entry would hide shapes that their Undo has brought back.
+      if (origin === RESTORING) {
+        let runs = runsIn(stackItem.deletions);
+        for (let entry = this.deletions.entries._start; entry; entry = entry.right)
+          if (Y.isDeleted(stackItem.deletions, entry.id)) runs = without(runs, runOf(entry));
+        stackItem.deletions = setOf(runs);
+      }
       if (type === 'redo') this.undoneAt.set(stackItem, this.changes.toArray());
     });
     for (const type of [this.shapes, this.changes, this.deletions.entries]) type.observe(onChange);

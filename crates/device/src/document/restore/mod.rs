@@ -4,11 +4,14 @@
 //! so that concurrent edits of it merge. No root's type has to be known, since formats, attributes and elements are
 //! blocks like any other.
 
+mod beside;
+mod elements;
+mod formats;
 mod runs;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::block::{Anchor, Block, Content, Parent, kind};
 use super::ids::{Id, IdSet, Ids};
@@ -16,12 +19,21 @@ use super::reader::Reader;
 use super::tree::{Slot, Tree, is_shown};
 use super::union::{Union, cut};
 
+/// Of two values for one key the higher client's wins. Nearly every writer's is above these, and two restores at once
+/// still hardly ever draw the same.
+const LOW_CLIENTS: u32 = 1 << 22;
+/// The first of the 2^32 clients of copies that lie beside their originals.
+const FIRST_CLIENT_BESIDE: u64 = 2 << 32;
+
 struct Restore<'a, 't> {
     version: &'t Tree<'a>,
     board: &'t Tree<'a>,
     /// What the board has gained since it was kept as a version, and so exists nowhere else.
     spared: &'t IdSet,
     next: Id,
+    next_beside: Id,
+    /// The XML elements of the board that have been reached, and whether each has the tag that the version's has.
+    elements: BTreeMap<Parent<'a>, bool>,
     inserted: Vec<Block<'a>>,
     deleted: Vec<Ids>,
     /// Types of the version, each with the type of the board that has yet to be made like it.
@@ -35,26 +47,41 @@ enum Unit<'a> {
     Value { kind: u8, bytes: &'a [u8] },
 }
 
-/// `client` must be new to the board.
+/// Its client ids follow from `random`, and are none that `held` has.
 pub(super) fn restoring_update<'a>(
     version: &Tree<'a>,
     board: &Tree<'a>,
     spared: &IdSet,
-    client: u64,
+    held: &IdSet,
+    random: u32,
 ) -> Vec<u8> {
+    let is_unused = |client: &u64| !held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
+    let [next, next_beside] = [u64::from(random % LOW_CLIENTS), FIRST_CLIENT_BESIDE + u64::from(random)]
+        .map(|first| Id { client: (first..).find(is_unused).expect("few are used"), clock: 0 });
     let roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
-    let (next, due) = (Id { client, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
-    let mut restore =
-        Restore { version, board, spared, next, inserted: Vec::new(), deleted: Vec::new(), due };
+    let (elements, due) = (BTreeMap::new(), roots.into_iter().map(|root| (root, root)).collect());
+    let mut restore = Restore {
+        version,
+        board,
+        spared,
+        next,
+        next_beside,
+        elements,
+        inserted: Vec::new(),
+        deleted: Vec::new(),
+        due,
+    };
     while let Some((from, to)) = restore.due.pop() {
         for key in restore.keys(from, to) {
             let wanted = version.shown((from, key));
             match key {
+                Some(_) if restore.elements.get(&to) == Some(&false) => {}
                 Some(_) => restore.set_value(wanted.first(), (to, key)),
                 None => restore.set_sequence(&wanted, (to, key)),
             }
         }
     }
+    restore.inserted.sort_by_key(|block| block.ids.first());
     Union { blocks: restore.inserted, deleted: restore.deleted.into_iter().collect(), ..Union::default() }
         .encode()
 }
@@ -67,7 +94,7 @@ impl<'a> Restore<'a, '_> {
     fn set_value(&mut self, wanted: Option<&Block<'a>>, slot: Slot<'a>) {
         match (wanted, self.board.shown(slot).first()) {
             (Some(wanted), Some(held)) if wanted.content == held.content => self.descend(wanted, held),
-            (_, Some(held)) if self.spared.overlaps(held.ids) || self.encloses_spared(held) => {}
+            (_, Some(held)) if self.stays(held) => {}
             (_, held) => {
                 self.deleted.extend(held.map(|held| held.ids));
                 let last = self.board.blocks(slot).last().map(|last| last.ids.last());
@@ -77,6 +104,22 @@ impl<'a> Restore<'a, '_> {
     }
 
     fn set_sequence(&mut self, wanted: &[Block<'a>], slot: Slot<'a>) {
+        let (copies, deletions) = (self.inserted.len(), self.deleted.len());
+        self.fill_gaps(wanted, slot);
+        if !self.spared.is_empty() {
+            let doomed: IdSet = self.deleted.drain(deletions..).collect();
+            let needed = formats::needed_marks(
+                self.board.blocks(slot),
+                &self.inserted[copies..],
+                &doomed,
+                self.spared,
+            );
+            self.deleted.extend(doomed.difference(&needed).runs());
+        }
+    }
+
+    fn fill_gaps(&mut self, wanted: &[Block<'a>], slot: Slot<'a>) {
+        let is_fixed = self.has_fixed_places(wanted, slot);
         let common = common_ids(wanted, &self.board.shown(slot));
         let [mut wanted, mut held] = [wanted, self.board.blocks(slot)]
             .map(|blocks| blocks.iter().flat_map(|block| cut(*block, &common)).collect::<VecDeque<_>>());
@@ -86,7 +129,13 @@ impl<'a> Restore<'a, '_> {
                 let gap = std::iter::from_fn(|| pieces.pop_front_if(|(_, is_common)| !*is_common));
                 gap.map(|(block, _)| block).collect()
             });
-            self.fill_gap(lost, added, slot, [left, held.front().map(|(next, _)| next.ids.first())]);
+            self.fill_gap(
+                lost,
+                added,
+                slot,
+                [left, held.front().map(|(next, _)| next.ids.first())],
+                is_fixed,
+            );
             let (Some((old, _)), Some((new, _))) = (wanted.front_mut(), held.front_mut()) else { return };
             let end = old.ids.end.min(new.ids.end);
             let kept = new.take_front(end);
@@ -105,10 +154,11 @@ impl<'a> Restore<'a, '_> {
         mut added: VecDeque<Block<'a>>,
         slot: Slot<'a>,
         [left, right]: [Option<Id>; 2],
+        is_fixed: bool,
     ) {
         let ahead = self.count_equal(units(&lost), units(&added));
         take_shown(&mut lost, ahead);
-        let left = take_shown(&mut added, ahead).last().map(|last| last.ids.last()).or(left);
+        let mut left = take_shown(&mut added, ahead).last().map(|last| last.ids.last()).or(left);
         let behind = self.count_equal(units(&lost).rev(), units(&added).rev());
         let [mut copied, mut replaced] = [&mut lost, &mut added].map(|blocks| {
             let shown: u64 = blocks.iter().filter(|it| is_shown(it)).map(|it| u64::from(it.ids.len())).sum();
@@ -124,7 +174,14 @@ impl<'a> Restore<'a, '_> {
                 middle.extend(end.drain(..count));
             }
         }
-        self.replace(&replaced, &copied, slot, [left, added.front().map(|next| next.ids.first()).or(right)]);
+        replaced.extend(std::iter::from_fn(|| added.pop_front_if(|block| !is_shown(block))));
+        let (mut old, mut new) = (&replaced[..], &copied[..]);
+        while is_fixed && let Some((held, wanted)) = self.find_stand_in(old, new) {
+            self.replace(&old[..held], &new[..wanted], slot, [left, Some(old[held].ids.first())]);
+            self.fill_stand_in(&new[wanted], &old[held]);
+            (left, old, new) = (Some(old[held].ids.last()), &old[held + 1..], &new[wanted + 1..]);
+        }
+        self.replace(old, new, slot, [left, added.front().map(|next| next.ids.first()).or(right)]);
     }
 
     /// The rest of the run on the left is replaced first, and then the whole runs.
@@ -139,6 +196,9 @@ impl<'a> Restore<'a, '_> {
         let doomed: IdSet = doomed.map(|block| block.ids).collect();
         self.deleted
             .extend(doomed.difference(self.spared).difference(&runs::heads_of(self.spared, old)).runs());
+        if old.iter().chain(new).all(|block| type_in(block).is_none()) {
+            return self.copy_beside_originals(old, new, slot, [left, right]);
+        }
         let first_head = runs::count_headless(old);
         let (headless, whole) = new.split_at(if first_head > 0 { runs::count_headless(new) } else { 0 });
         for (blocks, place) in [(headless, 0), (whole, first_head)] {
@@ -146,6 +206,10 @@ impl<'a> Restore<'a, '_> {
             let right = old.get(place).map(|block| block.ids.first()).or(right);
             self.copy(blocks.iter().copied(), slot, [left, right]);
         }
+    }
+
+    fn stays(&self, block: &Block) -> bool {
+        self.spared.overlaps(block.ids) || self.encloses_spared(block)
     }
 
     /// Whether it is a type of the board that shows something spared, at any depth.
@@ -184,6 +248,9 @@ impl<'a> Restore<'a, '_> {
 
     fn descend(&mut self, from: &Block, to: &Block) {
         self.due.extend(type_in(from).zip(type_in(to)));
+        if !self.spared.is_empty() && elements::is_element(to) {
+            self.elements.extend(type_in(to).map(|element| (element, from.content == to.content)));
+        }
     }
 
     /// How many ids the two have ahead of their first difference.

@@ -259,3 +259,62 @@ fn a_restore_deletes_nothing_that_came_after_the_board_was_kept() {
     });
     assert_eq!(ann.shown(), expected.shown());
 }
+
+/// Restores what `first` made, after `second` was kept as a version and `later` was not.
+fn restore_sparing([first, second, later]: [&dyn Fn(&mut TransactionMut); 3]) -> [String; 4] {
+    let mut ann = Writer::new(1);
+    let [version, kept, _] = [first, second, later].map(|change| {
+        ann.edit(change);
+        ann.state.encode()
+    });
+    ann.take(&ann.state.restoring_update(&version, Some(&kept), 9).unwrap());
+    ann.shown()
+}
+
+#[test]
+fn a_spared_format_ends_where_it_did() {
+    let bold = |edit: &mut TransactionMut, start, length| {
+        edit.get_or_insert_text("text").format(edit, start, length, Attrs::from([("b".into(), true.into())]));
+    };
+    let [_, _, text, _] = restore_sparing([
+        &|edit| edit.get_or_insert_text("text").push(edit, "one two three"),
+        &|edit| bold(edit, 4, 3),
+        &|edit| bold(edit, 0, 7),
+    ]);
+    assert_eq!(text, r#"one two{"b": Bool(true)}| three"#);
+}
+
+#[test]
+fn an_element_with_spared_words_stands_in_for_the_one_that_it_replaced() {
+    let child = |edit: &mut TransactionMut, depth| {
+        (0..depth).fold(roots(edit)[3].clone(), |parent, _| children(edit, &parent).remove(0))
+    };
+    let fill = |edit: &mut TransactionMut, tag: &str| {
+        let block = child(edit, 1).cast::<yrs::XmlElementRef>().unwrap();
+        block.push_back(edit, XmlElementPrelim::empty(tag)).push_back(edit, XmlTextPrelim::new("Plan"));
+        block
+    };
+    let [.., xml] = restore_sparing([
+        &|edit| {
+            edit.get_or_insert_xml_fragment("xml").push_back(edit, XmlElementPrelim::empty("block"));
+            fill(edit, "p");
+        },
+        &|edit| fill(edit, "h1").remove_range(edit, 0, 1),
+        &|edit| child(edit, 3).cast::<yrs::XmlTextRef>().unwrap().push(edit, " B"),
+    ]);
+    assert_eq!(xml, "(block {}(h1 {}(Plan B)))");
+}
+
+#[test]
+fn a_value_that_crosses_a_restore_keeps_its_key() {
+    let [mut ann, mut bob] = [1 << 30, 1 << 24].map(Writer::new);
+    let set =
+        |edit: &mut TransactionMut, value: &str| _ = edit.get_or_insert_map("map").insert(edit, "a", value);
+    ann.edit(|edit| set(edit, "old"));
+    let version = ann.state.encode_version();
+    ann.edit(|edit| set(edit, "kept"));
+    bob.take(&ann.state.encode());
+    bob.edit(|edit| set(edit, "late"));
+    bob.take(&ann.restore(&version, u32::MAX));
+    assert_eq!(bob.shown()[0], r#"["a"](late)"#);
+}

@@ -1,0 +1,199 @@
+// Restores beside deletions and Undos in the app's store, without a browser. A real board works out each restore.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+
+import * as prng from 'lib0/prng';
+import { TessellateProvider } from 'tessellate-sync';
+import * as Y from 'yjs';
+
+import { applyRestore } from '../app/src/board/restoring-edit.js';
+import { startLoneClient } from './support/lone-client.js';
+import { FIRST, type Member, assertGone, meet, newBoard } from './support/member.js';
+
+const SEEDS = Number(process.env.SEEDS ?? 24);
+
+const { client, stop } = await startLoneClient();
+after(stop);
+
+async function withVersions() {
+  const all = newBoard([1, 2, 3].map((number) => number * 2 ** 24));
+  const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+  await new Promise((resolve) => provider.once('synced', resolve));
+  const save = async ({ shared }: Member) => {
+    Y.applyUpdate(provider.doc, Y.encodeStateAsUpdate(shared));
+    await provider.whenSaved();
+    return provider.board.saveVersion('Kept');
+  };
+  /** Returns the version from before it. */
+  const restore = async (member: Member, id: string) => {
+    const [version, keptAs] = [new Y.Doc(), await save(member)];
+    Y.applyUpdate(version, await provider.board.version(id));
+    await provider.restoreVersionWith(id, (update) => applyRestore(member.doc, version, update), keptAs);
+    member.hear(member);
+    return keptAs;
+  };
+  const [ada, bo] = all;
+  const shows = (words: string | undefined, id = 'one') => {
+    meet(all);
+    for (const member of all) assert.equal(member.words(id), words);
+  };
+  return { all, ada, bo, save, restore, shows, first: await save(ada) };
+}
+
+const write = (member: Member, originalText: string) =>
+  member.step(() => member.store.write([{ id: 'new', after: { type: 'text', originalText } }]));
+
+test('Undo brings back the deleted shapes that a restore has not', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  write(bo, 'Later');
+  bo.step(() => bo.store.delete(['one', 'new']));
+  meet(all);
+  await restore(ada, first);
+  shows(FIRST);
+  assertGone(ada, 'new');
+  bo.undo();
+  shows(FIRST);
+  shows('Later', 'new');
+  bo.redo();
+  shows(FIRST);
+  assertGone(ada, 'new');
+});
+
+test('what a deleter does about one restore hides nothing that the next brings back', async () => {
+  for (const hasLeft of [false, true]) {
+    const { all, ada, bo, save, restore, shows, first } = await withVersions();
+    write(bo, 'Later');
+    const second = await save(bo);
+    bo.delete('new');
+    meet(all);
+    await restore(ada, first);
+    bo.hear(ada);
+    await restore(ada, second);
+    ada.hear(bo);
+    if (hasLeft) ada.store.eraseDeletedBy([bo.store.name]);
+    else meet(all);
+    assert.equal(ada.words('new'), 'Later');
+    if (hasLeft) continue;
+    bo.undo();
+    shows('Later', 'new');
+  }
+});
+
+test('Undo brings back the later words of a text that a restore has brought back', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  bo.type(1, 0, 'XY');
+  bo.link('later');
+  bo.delete();
+  meet(all);
+  await restore(ada, first);
+  shows(FIRST);
+  bo.undo();
+  shows('aXYb😀cd');
+  assert.equal(ada.store.read().get('one')?.link, 'later');
+});
+
+test('Undo does not double the words that a restore has brought back', async () => {
+  for (const hasHeard of [true, false]) {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    bo.type(4, 2, '');
+    meet(all);
+    await restore(ada, first);
+    if (hasHeard) shows(FIRST);
+    bo.undo();
+    shows(FIRST);
+  }
+});
+
+test('a restore and the way back leave an Undo alone, made meanwhile or afterwards', async () => {
+  for (const isOffline of [true, false]) {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    write(bo, 'Later');
+    bo.delete('new');
+    meet(all);
+    const before = await restore(ada, first);
+    if (!isOffline) meet(all);
+    await restore(ada, before);
+    if (!isOffline) shows(undefined, 'new');
+    bo.undo();
+    bo.type(5, 0, ' still', 'new');
+    shows('Later still', 'new');
+  }
+});
+
+test('words stand that are typed into a text just as a restore deletes it', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  write(bo, 'Later');
+  bo.link('moved', 'new');
+  meet(all);
+  bo.type(5, 0, 'Last', 'new');
+  await restore(ada, first);
+  shows('Last', 'new');
+  assert.equal(ada.store.read().get('new')?.link, 'moved');
+});
+
+test('Undo takes back one’s own restore first, and no deletion of others’ comes back with that', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  ada.type(0, 2, 'XY');
+  write(bo, 'Later');
+  bo.delete('new');
+  meet(all);
+  bo.undo();
+  await restore(ada, first);
+  ada.undo();
+  shows('XY😀cd');
+  shows('Later', 'new');
+  ada.undo();
+  shows(FIRST);
+});
+
+async function playHistory(seed: number): Promise<void> {
+  const [random, message] = [prng.create(seed + 1), `seed ${seed}`];
+  const { all, ada, save, restore, first } = await withVersions();
+  const versions: [id: string, words: string | undefined][] = [[first, FIRST]];
+  for (let step = 0; step < 40; step++) {
+    const member = prng.oneOf(random, all);
+    const action = prng.oneOf(random, ['type', 'type', 'cut', 'delete', 'undo', 'undo', 'hear', 'save', 'restore']);
+    const shown = Array.from(member.words() ?? '');
+    const at = prng.int32(random, 0, shown.length);
+    const index = shown.slice(0, at).join('').length;
+    if (action === 'hear') member.hear(prng.oneOf(random, all));
+    else if (action === 'undo') member.undo();
+    else if (action === 'save' || action === 'restore') {
+      meet(all);
+      const [id, words] = prng.oneOf(random, versions);
+      if (action === 'save') versions.push([await save(member), member.words()]);
+      else {
+        await restore(member, id);
+        meet(all);
+        assert.equal(member.words() ?? '', words ?? '', message);
+      }
+    } else if (shown.length === 0) continue;
+    else if (action === 'delete') member.delete();
+    else if (action === 'type') member.type(index, 0, String.fromCharCode(0x100 + step));
+    else member.type(index, shown[at]?.length ?? 0, '');
+  }
+  meet(all);
+  const letters = Array.from(ada.words() ?? '');
+  assert.deepEqual(letters, [...new Set(letters)], message);
+  for (const member of all) assert.deepEqual(member.store.read(), ada.store.read(), message);
+}
+
+test('in random histories each restore shows its version, and no letter is there twice', async () => {
+  const outcomes = await Promise.allSettled(Array.from({ length: SEEDS }, (_, seed) => playHistory(seed)));
+  assert.deepEqual(outcomes.flatMap((it) => (it.status === 'rejected' ? [String(it.reason)] : [])), []);
+});
+
+test('two restores at once bring a nested type back once', { todo: 'a known issue' }, async () => {
+  const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+  const [list, updates] = [provider.doc.getArray('list'), [] as Uint8Array[]];
+  list.push([new Y.Text('Launch')]);
+  await provider.whenSaved();
+  const id = await provider.board.saveVersion('Whole');
+  list.delete(0);
+  await provider.whenSaved();
+  while (updates.length < 2) await provider.restoreVersionWith(id, (update) => updates.push(update));
+  for (const update of updates) Y.applyUpdate(provider.doc, update);
+  await provider.whenSaved();
+  assert.deepEqual(list.toJSON(), ['Launch']);
+});
