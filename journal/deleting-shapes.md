@@ -52,3 +52,10 @@ A deleter that has not loaded the picture says so in the same update, and fetche
 ## What it deleted
 
 Deleted content no longer stays hidden until the deleter's next visit, and `eraseText` went. The entry that hides a shape stays. Commit 6abc590d took out 116 lines of source and added 511.
+
+## Late edits after the deleter has left
+
+Guests still get these, and shapes that release 0.5 only hid. To the others, a deleter that has left looks like one that has undone its deletion offline, and then the edits must come back even if their author never does. So nobody else may erase them, or move them into a page's memory.
+One way is left, which is not built: each entry carries a public key of its browser, and editors replace late edits by a box that only that browser opens. It would not help with the entries of 0.5.
+
+Words that two have deleted and one has brought back show for a like reason: Yjs does not record who deleted a letter, so only the other's browser knows.

@@ -10,4 +10,4 @@
 
 The same tester found two sentences false, which are rewritten: the reasons why links end left out their maker's demotion, and the first screen said that the recovery key brings back all boards by itself.
 
-**Still open.** Offline, a version that the device lacks says only "Loading…".
+Offline, a version that the device lacked said only "Loading…". It now says that it waits for a connection.

@@ -11,7 +11,7 @@
 We first thought of letting a removed member's last copy overwrite a file if it is not empty. But that copy may be older than the file, or hold only edits that were made without reading.
 The rule then failed a test that exports into an empty file which it has just made, as scripts do. An empty file is now overwritten.
 
-A call that traps the core for another reason is still sent to the next host. We know of no such call. The image that was cut before it had loaded is still gone once its attachment is freed, and the message says that it was left out.
+A call that traps the core for another reason is still sent to the next host. We know of no such call. An image that has not loaded [can no longer be cut](app-broken-promises.md).
 
 **Tests.** `a pasted image that has no file is left out with a message, and the rest is pasted`, `a_device_whose_code_was_used_gives_its_own_copy_of_its_work` and `an argument of the wrong type is turned down, and the device carries on`.
 

@@ -12,4 +12,8 @@ Reading the code suggested the first and third of these, and a model tester then
 
 Errors about versions now have the app's own words, and a list that was read offline is read again on reconnecting.
 
-**Left as it is.** "Before restoring" stays if the restore fails after its upload has begun. What others write during that upload [now stays on the board](app-restore-wipes-later-work.md). An open panel does not hear of others' new versions by itself.
+**Left as it is.** "Before restoring" stays if the restore fails after its upload has begun. What others write during that upload [now stays on the board](app-restore-wipes-later-work.md).
+
+**Others' versions.** An open panel missed them. It now reads its list again 3 s after each answer, which costs one sync. An event would be a new part of the package.
+
+**Two of its tests each failed once under load.** Neither failure was repeated, and reading found two races. A late answer to an earlier question could replace a newer one, which left the buttons disabled for good, so answers are now taken in order. The test of a deleted version also assumed that the panel had not read its list again, and now calls the button's handler.

@@ -5,6 +5,8 @@ import { test } from 'node:test';
 
 import * as prng from 'lib0/prng';
 
+import { ownUndone } from '../app/src/deleted-words.js';
+import { dropUndoneChanges } from '../app/src/restored.js';
 import { FIRST, IDS, type Member, assertGone, meet, newBoard } from './support/member.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 300);
@@ -103,6 +105,32 @@ for (const when of ['before it hears of the deletion', 'while the text is delete
     meet(members);
     assert.deepEqual(shown(), ['XY😀cd', 'second']);
   });
+
+test('such an Undo stands too if its page has closed, once that browser is back', () => {
+  const members = newBoard();
+  const [ada, bo, nextVisit] = members;
+  for (const link of ['second', 'third']) bo.link(link);
+  meet(members);
+  ada.delete();
+  ada.undo();
+  bo.undo();
+  nextVisit.hear(bo);
+  nextVisit.hear(ada);
+  dropUndoneChanges(nextVisit.doc, ownUndone(bo.doc));
+  ada.hear(nextVisit);
+  assert.equal(ada.store.read().get('one')?.link, 'second');
+});
+
+test('a later visit takes out nothing that was redone or undone again', () => {
+  const [ada] = newBoard();
+  for (const link of ['second', 'third', 'fourth']) ada.link(link);
+  for (const step of ['undo', 'undo', 'redo', 'redo', 'undo', 'undo', 'redo'] as const) {
+    ada[step]();
+    const link = ada.store.read().get('one')?.link;
+    dropUndoneChanges(ada.doc, ownUndone(ada.doc));
+    assert.equal(ada.store.read().get('one')?.link, link);
+  }
+});
 
 test('a text that two have deleted stays away once one of them cannot undo that, and so do late edits to it', () => {
   const members = newBoard();

@@ -110,7 +110,6 @@ test('no other version takes the place of a chosen one that is deleted', async (
 test('nor does a newer one take the place of the version that is shown', async () => {
   const [ada, bo] = await withTwoVersions();
   await save(ada, 'Three');
-  await rename(ada);
   await lists(bo, ['Three', 'Two', 'One']);
   assert.equal(await bo.page.locator('.versions [aria-pressed=true] > bdi').textContent(), 'Two');
   await bo.click('Restore');
@@ -119,10 +118,14 @@ test('nor does a newer one take the place of the version that is shown', async (
 
 test('a restore of a deleted version says so, and saves none', async () => {
   const [ada, bo] = await withTwoVersions();
+  // The button goes when the panel next reads its list, so its handler stands for a click just before that.
+  const click = await bo.page.getByRole('button', { name: 'Restore' }).evaluateHandle((button) => {
+    const props = Object.entries(button).find(([key]) => key.startsWith('__reactProps'));
+    return (props?.[1] as { onClick: () => void }).onClick;
+  });
   await deleteShown(ada);
-  await lists(ada, ['One']);
-  await agree([ada, bo]);
-  await bo.click('Restore');
+  await lists(bo, ['One']);
+  await click.evaluate((click) => click());
   const problem = await bo.page.getByRole('alert').textContent();
   await bo.page.getByText('Two', { exact: true }).waitFor({ state: 'detached' });
   assert.equal(await bo.page.getByText('Before restoring').count(), 0);

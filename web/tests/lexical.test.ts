@@ -1,30 +1,21 @@
 // Restores and their undoing inside open Lexical editors, whose binding goes by the shape of each change.
 
 import assert from 'node:assert/strict';
-import { mkdtempSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
-import { join } from 'node:path';
 import { after, test } from 'node:test';
-import { setImmediate as nextTask } from 'node:timers/promises';
 
 import * as collaboration from '@lexical/yjs';
 import { $createParagraphNode, $getRoot, $isElementNode, createEditor } from 'lexical';
-import { Tessellate, TessellateProvider } from 'tessellate-sync';
+import { TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { Cluster } from '../scripts/cluster.js';
 import { Random } from './differential/random.js';
+import { playRestores, playSeeds } from './support/histories.js';
+import { startLoneClient } from './support/lone-client.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 24);
 
-const folder = mkdtempSync(join(tmpdir(), 'tessellate-lexical-'));
-const cluster = await Cluster.start(join(folder, 'relays'), '--temporary');
-const client = await Tessellate.open({ federation: cluster.federation, name: join(folder, 'device') });
-after(async () => {
-  await client.close();
-  await cluster.stop();
-  rmSync(folder, { recursive: true });
-});
+const { client, stop } = await startLoneClient();
+after(stop);
 
 function openEditor(board: string) {
   const doc = new Y.Doc();
@@ -79,34 +70,9 @@ function $editAtRandom(random: Random): void {
 async function playHistory(seed: number): Promise<void> {
   const [random, board] = [new Random(seed), await client.createBoard()];
   const [own, other] = [openEditor(board), openEditor(board)];
-  const step = async (act: () => unknown, expected?: string) => {
-    own.history.stopCapturing();
-    await act();
-    await nextTask();
-    await own.provider.whenSaved();
-    const shown = expected ?? own.shown();
-    assert.deepEqual([own.shown(), other.shown()], [shown, shown], `seed ${seed}: ${String(act)}`);
-  };
-  await new Promise((resolve) => other.provider.once('synced', resolve));
-  await step(() => own.edit(() => $getRoot().append($createParagraphNode())));
-  const versions: [id: string, shown: string][] = [];
-  for (let round = 0; round < 6; round++) {
-    for (let edits = 0; edits < 5; edits++) await step(() => own.edit(() => $editAtRandom(random)));
-    const before = own.shown();
-    versions.push([await own.provider.board.saveVersion('Round'), before]);
-    const [id, restored] = random.pick(versions);
-    await step(() => own.provider.restoreVersion(id), restored);
-    if (restored === before) continue;
-    await step(() => own.history.undo(), before);
-    if (random.chance(0.5)) await step(() => own.history.redo(), restored);
-  }
-  for (const { provider } of [own, other]) provider.destroy();
+  const begin = () => own.edit(() => $getRoot().append($createParagraphNode()));
+  await playRestores(own, other, random, () => own.edit(() => $editAtRandom(random)), begin);
 }
 
-test('open Lexical editors show each restored version, and what was there before once that is undone', async () => {
-  const outcomes = await Promise.allSettled(Array.from({ length: SEEDS }, (_, seed) => playHistory(seed)));
-  assert.deepEqual(
-    outcomes.flatMap((it) => (it.status === 'rejected' ? [String(it.reason)] : [])),
-    [],
-  );
-});
+test('open Lexical editors show each restored version, and what was there before once that is undone', () =>
+  playSeeds(SEEDS, playHistory));

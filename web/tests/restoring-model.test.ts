@@ -8,6 +8,7 @@ import { TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { applyRestore } from '../app/src/board/restoring-edit.js';
+import { playSeeds } from './support/histories.js';
 import { startLoneClient } from './support/lone-client.js';
 import { FIRST, type Member, assertGone, meet, newBoard } from './support/member.js';
 
@@ -105,6 +106,30 @@ test('Undo does not double the words that a restore has brought back', async () 
   }
 });
 
+test('nor those that a second restore of the same version has', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  for (const [at, length] of [
+    [0, 6],
+    [1, 3],
+  ] as const) {
+    bo.type(at, length, '');
+    meet(all);
+    await restore(ada, first);
+    shows(FIRST);
+  }
+  bo.undo();
+  shows(FIRST);
+});
+
+test('its user’s next keystroke after a restore goes where it was typed', async () => {
+  const { ada, restore, shows, first } = await withVersions();
+  ada.type(0, 0, 'XY');
+  ada.type(7, 0, 'Z');
+  await restore(ada, first);
+  ada.type(4, 0, '!');
+  shows('ab😀!cd');
+});
+
 test('a restore and the way back leave an Undo alone, made meanwhile or afterwards', async () => {
   for (const isOffline of [true, false]) {
     const { all, ada, bo, restore, shows, first } = await withVersions();
@@ -148,12 +173,22 @@ test('Undo takes back one’s own restore first, and no deletion of others’ co
 });
 
 async function playHistory(seed: number): Promise<void> {
-  const [random, message] = [prng.create(seed + 1), `seed ${seed}`];
+  const random = prng.create(seed + 1);
   const { all, ada, save, restore, first } = await withVersions();
   const versions: [id: string, words: string | undefined][] = [[first, FIRST]];
   for (let step = 0; step < 40; step++) {
     const member = prng.oneOf(random, all);
-    const action = prng.oneOf(random, ['type', 'type', 'cut', 'delete', 'undo', 'undo', 'hear', 'save', 'restore']);
+    const action = prng.oneOf(random, [
+      'type',
+      'type',
+      'cut',
+      'delete',
+      'undo',
+      'undo',
+      'hear',
+      'save',
+      'restore',
+    ]);
     const shown = Array.from(member.words() ?? '');
     const at = prng.int32(random, 0, shown.length);
     const index = shown.slice(0, at).join('').length;
@@ -166,7 +201,7 @@ async function playHistory(seed: number): Promise<void> {
       else {
         await restore(member, id);
         meet(all);
-        assert.equal(member.words() ?? '', words ?? '', message);
+        assert.equal(member.words() ?? '', words ?? '');
       }
     } else if (shown.length === 0) continue;
     else if (action === 'delete') member.delete();
@@ -175,14 +210,12 @@ async function playHistory(seed: number): Promise<void> {
   }
   meet(all);
   const letters = Array.from(ada.words() ?? '');
-  assert.deepEqual(letters, [...new Set(letters)], message);
-  for (const member of all) assert.deepEqual(member.store.read(), ada.store.read(), message);
+  assert.deepEqual(letters, [...new Set(letters)]);
+  for (const member of all) assert.deepEqual(member.store.read(), ada.store.read());
 }
 
-test('in random histories each restore shows its version, and no letter is there twice', async () => {
-  const outcomes = await Promise.allSettled(Array.from({ length: SEEDS }, (_, seed) => playHistory(seed)));
-  assert.deepEqual(outcomes.flatMap((it) => (it.status === 'rejected' ? [String(it.reason)] : [])), []);
-});
+test('in random histories each restore shows its version, and no letter is there twice', () =>
+  playSeeds(SEEDS, playHistory));
 
 test('two restores at once bring a nested type back once', { todo: 'a known issue' }, async () => {
   const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());

@@ -4,6 +4,7 @@ import type { BoardId, Tessellate } from 'tessellate-sync';
 import { Home } from './Home';
 import { useHash, useLive } from './hooks';
 import { Join } from './Join';
+import { useKeptJoins } from './kept-joins';
 import { Notice, useToast } from './parts';
 import { RecoveryKey } from './RecoveryKey';
 import type { Session } from './session';
@@ -21,6 +22,7 @@ export function App({ federation, resumed }: { federation: string; resumed: Sess
   const [hash, heldHash] = [useHash(), unstored && `#/board/${unstored}`];
   const [, screen, argument = ''] = (heldHash ?? hash).split('/');
   const stopped = useStopped(session?.client);
+  useKeptJoins(session, screen === 'join' ? argument : '');
   if (!session || stopped) {
     const wasCleared = !!stopped && stopped.code !== 'signed-out';
     return (

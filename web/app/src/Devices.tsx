@@ -7,6 +7,7 @@ import { useAction, useAnswer } from './hooks';
 import { OnlyCopies, useOnlyCopies } from './OnlyCopies';
 import { Confirm, Copyable, Dialog, NameField, Problem } from './parts';
 import { ReplaceKey } from './RecoveryKey';
+import { signOut } from './session';
 import { count, dateOf } from './words';
 
 export function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
@@ -110,7 +111,7 @@ function SignOut({ client }: { client: Tessellate }) {
         <Confirm
           label="Sign out"
           question="Erase and sign out?"
-          onConfirm={() => run(() => client.signOut())}
+          onConfirm={() => run(() => signOut(client))}
         />
       </footer>
       <Problem>{error}</Problem>
@@ -118,7 +119,7 @@ function SignOut({ client }: { client: Tessellate }) {
         <Confirm
           label="Sign out anyway"
           question="Drop that and sign out?"
-          onConfirm={() => run(() => client.signOut({ discardUnsaved: true }))}
+          onConfirm={() => run(() => signOut(client, { discardUnsaved: true }))}
         />
       )}
     </>

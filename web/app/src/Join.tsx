@@ -2,12 +2,11 @@ import { useEffect, useState } from 'react';
 import type { Tessellate } from 'tessellate-sync';
 
 import { useConnection } from './hooks';
+import { RETRY_AFTER_MS, forgetJoin, isJoinKept, joinsBy, keepJoin } from './kept-joins';
 import { Notice, Problem } from './parts';
 import { Relays } from './Relays';
 import { ShutOut, isShutOut, useStanding } from './Standing';
-import { UNKNOWN_LINK, explain } from './words';
-
-const RETRY_AFTER_MS = 10_000;
+import { HIGHER_LINK, UNKNOWN_LINK, explain } from './words';
 
 export function Join({ client, invite }: { client: Tessellate; invite: string }) {
   const [refusal, setRefusal] = useState<{ reason: string; mayWorkLater: boolean }>();
@@ -17,19 +16,30 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
     let isShown = true;
     let timer: number | undefined;
     // Replacing the address keeps the secret out of the history.
-    const enter = (board: string) => isShown && location.replace(`#/board/${board}`);
+    const enter = (board: string) => {
+      if (!isShown) return;
+      forgetJoin(client, invite);
+      location.replace(`#/board/${board}`);
+    };
+    const dismiss = (joins: { id: number }[]) => joins.forEach(({ id }) => void client.dismissChange(id));
     const join = () => void client.join(invite).then(enter, refuse);
     const refuse = (error: unknown) => {
       // This page tells of the refusal, or has done so before, so the list of boards need not.
       if (!isShown && timer === undefined) return;
-      for (const { id, board, asked } of client.changes)
-        if (asked.type === 'join' && board && invite.startsWith(board)) void client.dismissChange(id);
-      if (!isShown) return;
       const mayWorkLater = UNKNOWN_LINK.test(String(error));
+      // Other pages try a promised join again for as long as its refusal is listed.
+      const isPromised = mayWorkLater && isJoinKept(client, invite);
+      dismiss(joinsBy(client, invite).slice(0, isPromised ? -1 : undefined));
+      if (!isShown) return;
       setRefusal({ reason: explain(error), mayWorkLater });
       if (mayWorkLater) timer = window.setTimeout(join, RETRY_AFTER_MS);
     };
     const joined = client.boards.find(({ id, access }) => invite.startsWith(id) && access === 'member');
+    // Only a join tells whether the link is for a higher role. The board's page then shows that refusal.
+    if (joined?.role === 'viewer')
+      client
+        .join(invite)
+        .catch((error: unknown) => HIGHER_LINK.test(String(error)) || dismiss(joinsBy(client, invite)));
     if (joined) enter(joined.id);
     else join();
     return () => {
@@ -37,6 +47,8 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
       clearTimeout(timer);
     };
   }, [client, invite]);
+  const isPromised = !refusal && (connection === 'offline' || connection === 'cut-off');
+  useEffect(() => void (isPromised && keepJoin(client, invite)), [client, invite, isPromised]);
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
   return (
     <Notice
@@ -52,7 +64,7 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
       ) : (
         <Relays client={client} />
       )}
-      {!refusal && (connection === 'offline' || connection === 'cut-off') && (
+      {isPromised && (
         <p>Joining takes three relays. It goes ahead once they are in reach, even if you leave this page.</p>
       )}
       <a href="#/">Your boards</a>

@@ -38,19 +38,39 @@ export function useConnection(client: Tessellate): Connectivity['state'] | 'conn
   return state === 'online' || hasLasted ? state : 'connecting';
 }
 
-/** Asks the device again at each such event. `ask` must be stable. */
+/** Asks the device again at each such event, and `everyMs` after each answer. `ask` must be stable. */
 export function useAnswer<T>(
   client: Tessellate,
   event: 'boards' | 'devices',
   ask: () => Promise<T>,
+  everyMs?: number,
 ): T | undefined {
   const [answer, setAnswer] = useState<T>();
   useEffect(() => {
-    const update = () => void ask().then(setAnswer, console.warn);
+    let [asked, answered] = [0, 0];
+    let timer: number | undefined;
+    const update = () => {
+      const turn = ++asked;
+      clearTimeout(timer);
+      // Answers can overtake each other.
+      const take = (next: T) => {
+        if (turn > answered) setAnswer(next);
+        answered = Math.max(answered, turn);
+      };
+      void ask()
+        .then(take, console.warn)
+        .then(() => {
+          if (everyMs && turn === asked) timer = window.setTimeout(update, everyMs);
+        });
+    };
     update();
     client.on(event, update);
-    return () => client.off(event, update);
-  }, [client, event, ask]);
+    return () => {
+      asked = answered = Infinity;
+      clearTimeout(timer);
+      client.off(event, update);
+    };
+  }, [client, event, ask, everyMs]);
   return answer;
 }
 

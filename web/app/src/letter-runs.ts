@@ -87,3 +87,14 @@ export function indexOfLetter(doc: Y.Doc, letter: Y.ID, side = 0): number {
   const position = new Y.RelativePosition(null, null, letter, side);
   return Y.createAbsolutePositionFromRelativePosition(position, doc, false)?.index ?? 0;
 }
+
+export function lettersOf(text: { _start: Y.Item | null }): Y.ID[] {
+  const letters: Y.ID[] = [];
+  for (let item = text._start; item; item = item.right) {
+    if (item.deleted || !item.countable) continue;
+    for (let at = 0; at < item.length; at++) letters.push(Y.createID(item.id.client, item.id.clock + at));
+  }
+  return letters;
+}
+
+export const keyOf = ({ client, clock }: Y.ID) => `${client}/${clock}`;

@@ -1,7 +1,7 @@
 // Yjs undoes a deletion by typing the words again, so they come back even if someone else deleted them too, and twice
 // if both undo. Each Undo therefore notes what it copied. Every editor deletes all copies of a letter but one, and one
 // whose own deletion of the letter still stands deletes that too. The notes also let whoever typed a letter, or
-// changed a shape, undo that after someone else's Undo has copied it. A restore's copies need no notes, and no earlier
+// changed a shape, undo that after someone else's Undo has copied it. Most of a restore's copies need no notes, and no earlier
 // deletion stands against them.
 
 import { restoredCopies } from 'tessellate-sync';
@@ -20,12 +20,19 @@ import {
   wordsIn,
 } from './letter-runs';
 
-type Entry = [client: number, clock: number, length: number, copyClient: number, copyClock: number];
+type Entry = [
+  client: number,
+  clock: number,
+  length: number,
+  copyClient: number,
+  copyClock: number,
+  byRestore?: 1,
+];
 
 interface Copy {
   of: Run;
   made: Run;
-  isByRestore?: true;
+  isByRestore?: boolean;
 }
 
 /** A copy of what was first typed, with the copies that led to it, oldest first. */
@@ -58,7 +65,7 @@ export function noteRestored(history: Y.UndoManager): void {
   );
 }
 
-export function noteCopies(doc: Y.Doc, items: Copied[]): void {
+export function noteCopies(doc: Y.Doc, items: Copied[], ...byRestore: [1?]): void {
   for (const kind of KINDS) {
     const entries: Entry[] = [];
     for (const { id, length, redone, content } of items) {
@@ -67,10 +74,18 @@ export function noteCopies(doc: Y.Doc, items: Copied[]): void {
       const follows = (at: 0 | 3, { client, clock }: Y.ID) =>
         last?.[at] === client && Number(last[at + 1]) + last[2] === clock;
       if (last && follows(0, id) && follows(3, redone)) last[2] += length;
-      else entries.push([id.client, id.clock, length, redone.client, redone.clock]);
+      else entries.push([id.client, id.clock, length, redone.client, redone.clock, ...byRestore]);
     }
     if (entries.length > 0) entriesIn(doc, kind).push(entries);
   }
+}
+
+export function noteRestoredLetters(doc: Y.Doc, pairs: [original: Y.ID, copy: Y.ID][]): void {
+  noteCopies(
+    doc,
+    pairs.map(([id, redone]) => ({ id, length: 1, redone, content: Y.getItem(doc.store, redone).content })),
+    1,
+  );
 }
 
 export const countCopies = (doc: Y.Doc): number =>
@@ -83,7 +98,10 @@ export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[
   const copied: Run[] = [];
   for (let fresh = found; fresh.length > 0; copied.push(...fresh)) {
     const next = copies.flatMap(({ of, made }) =>
-      fresh.map((run) => overlap(of, run)).filter((part) => !!part).map((part) => moved(part, of, made)),
+      fresh
+        .map((run) => overlap(of, run))
+        .filter((part) => !!part)
+        .map((part) => moved(part, of, made)),
     );
     fresh = copied.reduce(without, runsIn(setOf(next)));
   }
@@ -92,34 +110,34 @@ export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[
 
 /** What restores have copied in the texts and arrays that these runs are in. */
 export function restoredBeside(doc: Y.Doc, runs: Run[]): Copy[] {
-  const all = restoredCopies(doc);
+  const named = restoredCopies(doc).map(({ original, copy, length }): Copy => ({
+    of: [original.client, original.clock, length],
+    made: [copy.client, copy.clock, length],
+    isByRestore: true,
+  }));
+  const all = [...named, ...copiesIn(doc, true)];
   const parents = new Set<unknown>();
   for (const [client, start, length] of all.length > 0 ? runs : []) {
-    for (let clock = start; clock < start + length; ) {
+    for (let clock = start; clock < start + length;) {
       const item = Y.getItem(doc.store, Y.createID(client, clock));
       parents.add(item.parent);
       clock = item.id.clock + item.length;
     }
   }
-  return all
-    .filter(({ copy }) => parents.has(Y.getItem(doc.store, copy).parent))
-    .map(({ original, copy, length }) => ({
-      of: [original.client, original.clock, length],
-      made: [copy.client, copy.clock, length],
-      isByRestore: true,
-    }));
+  return all.filter(({ made }) => parents.has(Y.getItem(doc.store, Y.createID(made[0], made[1])).parent));
 }
 
 /** Returns a way to stop. */
-export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
+export function onCopies(doc: Y.Doc, listener: () => void): () => void {
   // An edit made inside an observer would count as part of the transaction that is observed.
   const callSoon = () => queueMicrotask(listener);
   // Each restore is a new client.
-  const heedClients = ({ beforeState, afterState }: Y.Transaction) => afterState.size > beforeState.size && callSoon();
-  entriesIn(doc, 'words').observe(callSoon);
+  const heedClients = ({ beforeState, afterState }: Y.Transaction) =>
+    afterState.size > beforeState.size && callSoon();
+  for (const kind of KINDS) entriesIn(doc, kind).observe(callSoon);
   doc.on('afterTransaction', heedClients);
   return () => {
-    entriesIn(doc, 'words').unobserve(callSoon);
+    for (const kind of KINDS) entriesIn(doc, kind).unobserve(callSoon);
     doc.off('afterTransaction', heedClients);
   };
 }
@@ -131,7 +149,10 @@ export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
 export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   const undone = copiesIn(doc);
   if (undone.length === 0) return;
-  const byRestores = restoredBeside(doc, undone.map(({ made }) => made));
+  const byRestores = restoredBeside(
+    doc,
+    undone.map(({ made }) => made),
+  );
   const standing = deletions.flatMap(({ clients, runs }) =>
     undone.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
   );
@@ -150,7 +171,9 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   doc.transact((transaction) => {
     const shown = (run: Run) => wordsIn(transaction, run).filter(({ deleted }) => !deleted);
     const trace = (copies: Copy[]) =>
-      copies.flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf)))).flatMap((run) => traceBack(run, copies));
+      copies
+        .flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf))))
+        .flatMap((run) => traceBack(run, copies));
     const drop = ({ of, made }: Copy, letters: Run[]) => {
       for (const run of letters) {
         const part = overlap(of, run);
@@ -166,23 +189,41 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   });
 }
 
-function copiesIn(doc: Y.Doc): Copy[] {
+/** Takes out others' copies of the changes and shapes that a page, now closed, had undone. A text's place stays. */
+export function dropUndoneChanges(doc: Y.Doc, undone: Run[]): void {
+  const copies = undone.length > 0 ? copiesOf(doc, undone).slice(undone.length) : [];
+  if (copies.length === 0) return;
+  const isChange = ({ content }: Y.Item) =>
+    content instanceof Y.ContentAny &&
+    (content.arr[0] as { originalText?: unknown } | null)?.originalText !== '';
+  doc.transact((transaction) =>
+    deleteItems(transaction, copies.flatMap((run) => itemsIn(transaction, run)).filter(isChange)),
+  );
+}
+
+function copiesIn(doc: Y.Doc, byRestores = false): Copy[] {
   const copies: Copy[] = [];
   // A copy that is noted twice would count as its own double.
-  for (const copy of notedIn(doc, 'words'))
+  for (const copy of notedIn(doc, 'words', byRestores))
     if (!copies.some(({ made }) => overlap(made, copy.made))) copies.push(copy);
   return copies;
 }
 
 /** Those that the document has, oldest first. */
-function notedIn(doc: Y.Doc, kind: Kind): Copy[] {
+function notedIn(doc: Y.Doc, kind: Kind, isByRestore = false): Copy[] {
   const isEntry = (value: unknown): value is Entry =>
-    Array.isArray(value) && value.length === 5 && value.every((n) => Number.isInteger(n) && n >= 0);
+    Array.isArray(value) &&
+    value.length === (isByRestore ? 6 : 5) &&
+    value.every((n) => Number.isInteger(n) && n >= 0);
   return entriesIn(doc, kind)
     .toArray()
     .filter(isEntry)
     .filter(([, , length, client, clock]) => length > 0 && clock + length <= Y.getState(doc.store, client))
-    .map(([client, clock, length, ...copy]) => ({ of: [client, clock, length], made: [...copy, length] }));
+    .map(([client, clock, length, copyClient, copyClock]) => ({
+      of: [client, clock, length],
+      made: [copyClient, copyClock, length],
+      isByRestore,
+    }));
 }
 
 /** Splits the run by the letters that were first typed, through any number of copies. */
@@ -197,7 +238,11 @@ function traceBack(run: Run, copies: Copy[]): Traced[] {
       continue;
     }
     for (const side of without([of], shared)) due.push({ of: side, made: moved(side, of, made), through });
-    due.push({ of: moved(shared, copy.made, copy.of), made: moved(shared, of, made), through: [copy, ...through] });
+    due.push({
+      of: moved(shared, copy.made, copy.of),
+      made: moved(shared, of, made),
+      through: [copy, ...through],
+    });
   }
   return traced;
 }

@@ -2,6 +2,11 @@
 
 import { type Options, Tessellate } from 'tessellate-sync';
 
+import { forgetJoins } from './kept-joins';
+
+const SIGNED_OUT = ' (signed out)';
+const FAREWELL_MS = 5000;
+
 export interface Session {
   client: Tessellate;
   name: string;
@@ -19,14 +24,33 @@ export async function startSession(federation: string, name: string, secret = ''
   const client = await Tessellate.open(options);
   localStorage.setItem(storeName(federation), name);
   client.on('stopped', () => localStorage.removeItem(storeName(federation)));
+  client.on('stopped', () => forgetJoins(client));
   nameDevice(client).catch(console.warn);
   return { client, name };
 }
 
+/** Says so in the device's name first. Revoking it would also end links, and the devices that it has added. */
+export async function signOut(client: Tessellate, options?: { discardUnsaved: boolean }): Promise<void> {
+  if (client.connectivity.state !== 'online') return client.signOut(options);
+  const name = await ownName(client);
+  const told = client.renameDevice(name + SIGNED_OUT).then(() => client.published());
+  await Promise.race([told.catch(console.warn), new Promise((resolve) => setTimeout(resolve, FAREWELL_MS))]);
+  await client.signOut(options).catch((error: unknown) => {
+    client.renameDevice(name).catch(console.warn);
+    throw error;
+  });
+}
+
+const ownName = async (client: Tessellate) =>
+  (await client.devices()).find(({ current }) => current)?.name ?? '';
+
 /** The relays see a device's name, so it says no more than the browser tells them anyway. */
 async function nameDevice(client: Tessellate): Promise<void> {
   await client.published();
-  if ((await client.devices()).some(({ current, name }) => current && name)) return;
+  const name = await ownName(client);
+  // The page has closed in the middle of signing out.
+  if (name.endsWith(SIGNED_OUT)) return client.renameDevice(name.slice(0, -SIGNED_OUT.length));
+  if (name) return;
   const first = (names: Record<string, string>) =>
     Object.entries(names).find(([mark]) => navigator.userAgent.includes(mark))?.[1];
   const browser = first({ Edg: 'Edge', Firefox: 'Firefox', Chrome: 'Chrome', Safari: 'Safari' }) ?? 'Browser';

@@ -19,7 +19,7 @@ export class UndoHistory extends Y.UndoManager {
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
     super(...parameters);
     noteRestored(this);
-    noteDeletedWords(this);
+    noteDeletedWords(this, this.takenBack);
     this.addTrackedOrigin(RESTORING);
     for (const event of ['beforeTransaction', 'afterTransaction'] as const)
       this.doc.on(event, ({ origin }: Y.Transaction) => origin === RESTORING && this.stopCapturing());

@@ -6,12 +6,14 @@ export const ROLES: Record<Role, string> = { viewer: 'Can view', editor: 'Can ed
 
 /** Relays cannot tell a link that has ended from one that its maker has yet to send. */
 export const UNKNOWN_LINK = /invite link is unknown/;
+export const HIGHER_LINK = /lower role than the link/;
 
 /** The first pattern that matches the package's message gives the wording. */
 const EXPLANATIONS: [RegExp, string][] = [
   [/without an admin/, 'A board needs an admin. Make someone else an admin first, or delete the board.'],
   [/does not allow it|may read/, 'Your role on this board does not allow that.'],
   [/is not a member/, 'You are no longer a member of this board.'],
+  [HIGHER_LINK, 'You are a member already, and a link cannot raise your role. Ask an admin to change it.'],
   [/already a member/, 'They are a member already.'],
   [/no such member/, 'That member or link is gone already.'],
   [/changed after this was asked/, 'The board changed in the meantime, and this would have undone that.'],

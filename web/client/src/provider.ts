@@ -229,7 +229,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** The same, but `apply` puts the update into the document, so that it can change more in the same transaction. */
-  async restoreVersionWith(id: VersionId, apply: (update: Uint8Array) => void, keptAs?: VersionId): Promise<void> {
+  async restoreVersionWith(
+    id: VersionId,
+    apply: (update: Uint8Array) => void,
+    keptAs?: VersionId,
+  ): Promise<void> {
     check.text({ id }, { keptAs });
     const expectConnected = () => {
       if (!this.courier.isConnected)

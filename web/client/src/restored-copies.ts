@@ -49,7 +49,8 @@ export class DoubledCopies {
   }
 
   private readonly handleTransaction = ({ beforeState, afterState }: Y.Transaction) => {
-    for (const [client, clock] of afterState) this.isDue ||= isRestoring(client) && beforeState.get(client) !== clock;
+    for (const [client, clock] of afterState)
+      this.isDue ||= isRestoring(client) && beforeState.get(client) !== clock;
     this.dropSoon();
   };
 
@@ -61,7 +62,10 @@ export class DoubledCopies {
     const [shown, surplus] = [new Set<string>(), [] as { first: Y.ID; last: Y.ID }[]];
     for (const { original, copy, length } of copies) {
       for (let at = 0; at < length; at++) {
-        const [id, key] = [Y.createID(copy.client, copy.clock + at), `${original.client}/${original.clock + at}`];
+        const [id, key] = [
+          Y.createID(copy.client, copy.clock + at),
+          `${original.client}/${original.clock + at}`,
+        ];
         const run = surplus.at(-1);
         if (Y.getItem(this.doc.store, id).deleted) continue;
         if (!shown.has(key)) shown.add(key);
@@ -70,7 +74,10 @@ export class DoubledCopies {
       }
     }
     if (surplus.length > 0)
-      this.doc.transact((transaction) => surplus.forEach((run) => deleteRun(transaction, run.first, run.last)), this);
+      this.doc.transact(
+        (transaction) => surplus.forEach((run) => deleteRun(transaction, run.first, run.last)),
+        this,
+      );
   }
 }
 

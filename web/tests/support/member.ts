@@ -92,4 +92,3 @@ export function assertGone({ shared }: Member, id: string, message?: string): vo
   ];
   assert.deepEqual(left, [undefined, '', []], message);
 }
-

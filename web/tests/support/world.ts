@@ -8,7 +8,13 @@ import { delimiter, join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 
-import { type Browser, type BrowserContext, type Page, chromium } from 'playwright-core';
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  type Page,
+  chromium,
+} from 'playwright-core';
 
 import { Cluster, tessellate } from '../../scripts/cluster.js';
 import { serveSite } from '../../scripts/site.js';
@@ -83,14 +89,14 @@ export class World {
   }
 
   /** It keeps its storage in memory, as a private window does, unless `isOnDisk`. */
-  async profile(isOnDisk = false): Promise<BrowserContext> {
+  async profile(isOnDisk = false, options: BrowserContextOptions = {}): Promise<BrowserContext> {
     const viewport = { width: 1360, height: 800 };
     const context = isOnDisk
       ? await chromium.launchPersistentContext(mkdtempSync(join(this.folder, 'profile-')), {
           ...launching(),
           viewport,
         })
-      : await this.browser.newContext({ viewport });
+      : await this.browser.newContext({ viewport, ...options });
     if (isOnDisk) this.cleanups.push(() => context.close());
     context.setDefaultTimeout(PATIENCE_MS);
     context.on('weberror', (error) => this.pageErrors.push(error.error()));

@@ -3,13 +3,15 @@ import './history.css';
 import { useCallback, useState } from 'react';
 import type { BoardInfo, Tessellate, TessellateProvider, VersionId } from 'tessellate-sync';
 
-import { useAction, useAnswer, useLive } from '../hooks';
+import { useAction, useAnswer, useConnection, useLive } from '../hooks';
 import { Confirm, Dialog, Problem } from '../parts';
 import type { People } from './people';
 import { Preview } from './Preview';
 import { restore } from './restoring';
 
 const DATES = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+/** No event tells of others' versions. */
+const LIST_EVERY_MS = 3000;
 
 interface Props {
   client: Tessellate;
@@ -22,6 +24,7 @@ interface Props {
 export function History({ client, provider, info, people, onClose }: Props) {
   const { board } = provider;
   const isSynced = useLive(provider, 'synced', () => provider.synced);
+  const isOffline = ['offline', 'cut-off'].includes(useConnection(client));
   const { run, isWaiting, error } = useAction();
   const [name, setName] = useState('');
   const [changes, setChanges] = useState(0);
@@ -30,7 +33,7 @@ export function History({ client, provider, info, people, onClose }: Props) {
     async () => ({ changes, isSynced, all: (await board.versions()).reverse() }),
     [board, changes, isSynced],
   );
-  const versions = useAnswer(client, 'boards', read);
+  const versions = useAnswer(client, 'boards', read, LIST_EVERY_MS);
   const isListed = versions?.changes === changes && versions.isSynced === isSynced;
   // Only the user changes which version the buttons act on.
   if (!picked && isListed && !isWaiting && versions.all[0]) setPicked(versions.all[0].id);
@@ -87,7 +90,7 @@ export function History({ client, provider, info, people, onClose }: Props) {
           </small>
         </nav>
         {shown ? (
-          <Preview key={shown.id} board={board} version={shown.id} />
+          <Preview key={shown.id} board={board} version={shown.id} isOffline={isOffline} />
         ) : (
           <p className="preview">{isListed && !isWaiting ? absence : 'Loading…'}</p>
         )}

@@ -64,7 +64,10 @@ export function Links({ client, board, ask }: Props) {
       )}
       {links.length > 0 && (
         <h3>
-          Links <small>· All of them end when anyone leaves or is removed.</small>
+          Links{' '}
+          <small>
+            · All of them end when anyone leaves or is removed, and each when its maker stops being an admin.
+          </small>
         </h3>
       )}
       <ul aria-label="Links">

@@ -13,8 +13,17 @@ interface Shown {
   message?: string;
 }
 
-export function Preview({ board, version }: { board: Board; version: VersionId }) {
-  const [{ picture, notes, message }, setShown] = useState<Shown>({ message: 'Loading…' });
+export function Preview({
+  board,
+  version,
+  isOffline,
+}: {
+  board: Board;
+  version: VersionId;
+  isOffline: boolean;
+}) {
+  const [{ picture, notes, message }, setShown] = useState<Shown>({});
+  const waiting = isOffline ? 'This version will show once there is a connection.' : 'Loading…';
   useEffect(() => {
     let isWanted = true;
     const show = async (contents: Contents) => {
@@ -36,7 +45,7 @@ export function Preview({ board, version }: { board: Board; version: VersionId }
   useEffect(() => () => URL.revokeObjectURL(picture ?? ''), [picture]);
   return (
     <div className="preview">
-      {picture ? <img src={picture} alt="The whiteboard in this version" /> : <p>{message}</p>}
+      {picture ? <img src={picture} alt="The whiteboard in this version" /> : <p>{message ?? waiting}</p>}
       {notes && <pre aria-label="The notes in this version">{notes}</pre>}
     </div>
   );

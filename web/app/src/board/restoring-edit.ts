@@ -1,9 +1,11 @@
 // The package restores the whole document. The app's also has records of who deleted and copied what, which must not go
 // back in time, so the same transaction puts those right.
 
+import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { deleteItems, itemsIn, runsIn, setOf } from '../letter-runs';
+import { deleteItems, itemsIn, keyOf, lettersOf, runsIn, setOf } from '../letter-runs';
+import { noteRestoredLetters } from '../restored';
 import { RESTORING } from '../undo-history';
 import { Deletions, runsOf, shownIn } from '../whiteboard/deletions';
 import { madeShapes, parseKey } from '../whiteboard/made-shapes';
@@ -14,15 +16,18 @@ export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array): vo
     const [shapes, images] = [new Map(doc.getMap('shapes')), new Map(doc.getMap('images'))];
     const erased = doc.getArray('erased').toArray();
     Y.applyUpdate(doc, update);
-    // Yjs takes any update for someone else's.
+    // Yjs takes any update for someone else's, and forgets its cached positions only after those.
     transaction.local = true;
+    for (const type of transaction.changed.keys()) type._searchMarker?.splice(0);
     dropHiddenShapes(transaction, version);
     dropDeletions(transaction, version);
     keepErased(doc, erased);
     keepPlacesOfTexts(transaction, shapes);
     for (const name of ['restored', 'restored-changes']) putBack(transaction, name, () => true);
+    noteDistantCopies(transaction, version);
     // This page frees those that no shape needs, as after a deletion.
-    for (const [key, image] of images) if (!doc.getMap('images').has(key)) doc.getMap('images').set(key, image);
+    for (const [key, image] of images)
+      if (!doc.getMap('images').has(key)) doc.getMap('images').set(key, image);
   }, RESTORING);
 }
 
@@ -39,7 +44,8 @@ function dropHiddenShapes(transaction: Y.Transaction, version: Y.Doc): void {
     const [client, clock, length] = run;
     const known = Math.min(length, Y.getState(version.store, client) - clock);
     if (!beforeState.has(client)) deleteItems(transaction, itemsIn(transaction, run));
-    else if (known > 0 && !isHiddenStill(shape)) deleteItems(transaction, itemsIn(transaction, [client, clock, known]));
+    else if (known > 0 && !isHiddenStill(shape))
+      deleteItems(transaction, itemsIn(transaction, [client, clock, known]));
   }
 }
 
@@ -50,9 +56,15 @@ function dropHiddenShapes(transaction: Y.Transaction, version: Y.Doc): void {
 function dropDeletions(transaction: Y.Transaction, version: Y.Doc): void {
   for (const name of ['deletions', 'erased']) {
     const entries = transaction.doc.getArray(name);
-    deleteItems(transaction, [...shownIn(entries)].filter(({ id }) => !transaction.beforeState.has(id.client)));
+    deleteItems(
+      transaction,
+      [...shownIn(entries)].filter(({ id }) => !transaction.beforeState.has(id.client)),
+    );
     const earlier = new Set(version.getArray(name).map((entry) => JSON.stringify(entry)));
-    deleteWhere(entries, entries.map((entry) => !earlier.has(JSON.stringify(entry))));
+    deleteWhere(
+      entries,
+      entries.map((entry) => !earlier.has(JSON.stringify(entry))),
+    );
   }
 }
 
@@ -75,11 +87,32 @@ function keepPlacesOfTexts(transaction: Y.Transaction, before: Map<string, unkno
   putBack(transaction, 'changes', (change) => Array.isArray(change) && texts.has(change[0]));
 }
 
+/** A copy among earlier copies cannot lie beside its original, and so does not name it. */
+function noteDistantCopies({ doc, changed, beforeState }: Y.Transaction, version: Y.Doc): void {
+  const naming = new Set(restoredCopies(doc).map(({ copy }) => copy.client));
+  const pairs: [original: Y.ID, copy: Y.ID][] = [];
+  for (const [name, type] of doc.share) {
+    if (!changed.has(type) || !(name === 'markdown' || name.startsWith('text/'))) continue;
+    const [wanted, originals] = [version.getText(name).toJSON(), lettersOf(version.getText(name))];
+    const places = new Map(originals.map((letter, at) => [keyOf(letter), at]));
+    const shown = [...shownIn(type)].flatMap(({ content }) => content.getContent() as unknown[]);
+    let next = 0;
+    for (const [at, letter] of lettersOf(type).entries()) {
+      next = places.get(keyOf(letter)) ?? next;
+      const original = wanted[next] === shown[at] && originals[next++];
+      if (original && !beforeState.has(letter.client) && !naming.has(letter.client))
+        pairs.push([original, letter]);
+    }
+  }
+  noteRestoredLetters(doc, pairs);
+}
+
 /** Appends again those entries of an array that the transaction has deleted. */
 function putBack(transaction: Y.Transaction, name: string, isWanted: (entry: unknown) => boolean): void {
   const [array, deleted] = [transaction.doc.getArray(name), setOf(runsIn(transaction.deleteSet))];
   const entries: unknown[] = [];
   for (let item = array._start; item; item = item.right)
-    if (Y.isDeleted(deleted, item.id)) for (const entry of item.content.getContent()) if (isWanted(entry)) entries.push(entry);
+    if (Y.isDeleted(deleted, item.id))
+      for (const entry of item.content.getContent()) if (isWanted(entry)) entries.push(entry);
   if (entries.length > 0) array.push(entries);
 }

@@ -7,6 +7,7 @@ import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 
 import { newVisit } from '../board/visits';
 import { bindCursors } from './cursors';
+import { bindCutting } from './cutting';
 import { handleDrop } from './drop';
 import { bindErasing } from './erasing';
 import { admitImage, bindImages, leaveOutPlaceholders } from './images';
@@ -55,6 +56,7 @@ export const Whiteboard = memo(function Whiteboard({
     const unbinds = [
       bindUndo(api, provider.doc, shapes),
       bindImages(api, provider, shapes.store, { onStoring: setStoringImage, onLoading }),
+      bindCutting(api, provider.doc),
       bindPointer(api),
       bindCursors(api, provider),
       bindView(api, provider),
@@ -80,7 +82,7 @@ export const Whiteboard = memo(function Whiteboard({
   const drop = (event: DragEvent) => {
     if (!api) return;
     setDrops((count) => count + 1);
-    void handleDrop(api, event).finally(() => setDrops((count) => count - 1));
+    void handleDrop(api, provider.doc, event).finally(() => setDrops((count) => count - 1));
   };
 
   const showPointer = useCallback<NonNullable<ExcalidrawProps['onPointerUpdate']>>(

@@ -4,7 +4,7 @@
 import { simpleDiffString } from 'lib0/diff';
 import * as Y from 'yjs';
 
-import { indexOfLetter } from '../letter-runs';
+import { indexOfLetter, keyOf, lettersOf } from '../letter-runs';
 import { type ShapeStore, deleteWhere } from './store';
 import { typeInto } from './texts';
 
@@ -95,14 +95,3 @@ function editEndingAt(caret: number, before: string, after: string) {
   const rest = before.endsWith(after.slice(caret)) ? after.length - caret : 0;
   return simpleDiffString(before.slice(0, before.length - rest), after.slice(0, after.length - rest));
 }
-
-function lettersOf(text: Y.Text): Y.ID[] {
-  const letters: Y.ID[] = [];
-  for (let item = text._start; item; item = item.right) {
-    if (item.deleted || !item.countable) continue;
-    for (let at = 0; at < item.length; at++) letters.push(Y.createID(item.id.client, item.id.clock + at));
-  }
-  return letters;
-}
-
-const keyOf = ({ client, clock }: Y.ID) => `${client}/${clock}`;
