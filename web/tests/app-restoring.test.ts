@@ -3,10 +3,10 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 
-import { agree, arrive, newBoard, pasteNoise, press } from './support/canvas.js';
+import { agree, arrive, newBoard, pasteNoise, press, program } from './support/canvas.js';
 import type { Person } from './support/person.js';
 import { goHome } from './support/screens.js';
-import { World, eventually } from './support/world.js';
+import { World, becomes, eventually } from './support/world.js';
 
 const world = await World.start();
 after(() => world.stop());
@@ -131,14 +131,23 @@ test('a preview gets an image that comes late', async () => {
   await eventually(async () => assert.notEqual(await picture.getAttribute('src'), grey));
 });
 
-test('Undo takes back one’s own restore, with an image that it took off', async () => {
+test('Undo takes back one’s own restore, with an image that no guest could read meanwhile', async () => {
   const { ada, bo, link } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
   await pasteNoise(ada, [750, 400], 100);
   await loadsImage(bo);
+  const witness = await program(world, link);
+  const attachments = () => [...provider.doc.getMap('images').keys()];
+  const [attachment = ''] = await witness.page.evaluate(attachments);
   await restore(ada);
   await hasRestored(ada);
   await bo.seesShapes(['ellipse']);
+  await becomes(witness.page, attachments, []);
   await ada.sees('Saved');
+  const { page: guest } = await program(world, link);
+  await assert.rejects(
+    guest.evaluate((id) => provider.board.attachment(id), attachment),
+    /has been removed/,
+  );
   await ada.click('Undo');
   await bo.seesShapes(['ellipse', 'image']);
   await loadsImage(await arrive(world, 'Cy', link));

@@ -27,10 +27,10 @@ async function withVersions() {
     return provider.board.saveVersion('Kept');
   };
   /** Returns the version from before it. */
-  const restore = async (member: Member, id: string) => {
+  const restore = async (member: Member, id: string, apply = applyRestore) => {
     const [version, keptAs] = [new Y.Doc(), await save(member)];
     Y.applyUpdate(version, await provider.board.version(id));
-    await provider.restoreVersionWith(id, (update) => applyRestore(member.doc, version, update), keptAs);
+    await provider.restoreVersionWith(id, (update) => apply(member.doc, version, update), keptAs);
     member.hear(member);
     return keptAs;
   };
@@ -145,6 +145,21 @@ test('a restore and the way back leave an Undo alone, made meanwhile or afterwar
     shows('Later still', 'new');
   }
 });
+
+test(
+  'nor does a restore by another program hide what an offline Undo has brought back',
+  { todo: 'a known issue' },
+  async () => {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    const plainly: typeof applyRestore = (doc, _, update) => Y.applyUpdate(doc, update);
+    write(bo, 'Later');
+    bo.delete('new');
+    meet(all);
+    await restore(ada, await restore(ada, first, plainly), plainly);
+    bo.undo();
+    shows('Later', 'new');
+  },
+);
 
 test('words stand that are typed into a text just as a restore deletes it', async () => {
   const { all, ada, bo, restore, shows, first } = await withVersions();

@@ -48,7 +48,9 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
     };
   }, [client, invite]);
   const isPromised = !refusal && (connection === 'offline' || connection === 'cut-off');
-  useEffect(() => void (isPromised && keepJoin(client, invite)), [client, invite, isPromised]);
+  useEffect(() => {
+    if (isPromised) keepJoin(client, invite);
+  }, [client, invite, isPromised]);
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
   return (
     <Notice
