@@ -15,9 +15,10 @@ They share one version, behind the feature `safeguards`. The options below were 
 
 A device first consented whenever it looked at a group, so that merely reading one made an epoch. The test of old stores caught that. The first device now waits for a change of its own, and the others follow.
 
-A device that never came back then kept its group under version 4 for good, with all its bugs. A call for apps would have helped only where somebody knew to make it. So an admin's device accepts the rules by itself, once those that are behind have not rotated their keys for 30 days.
-It must also have waited that long itself, since a device that was alone in a group has old keys although it is in use. The cost is that a device of release 0.6 which returns after a month, or never rotates, must be upgraded.
-A group whose admins are all away still waits. The test is `newer_rules_wait_a_month_for_a_device_that_is_away_and_for_good_for_one_in_use`.
+A device that never comes back keeps its group under version 4, with all its bugs, until it is revoked or its user is removed.
+We [built](rules-version-5-after-a-month.patch) a way round that: an admin's device accepted the rules by itself, once those that were behind had not rotated their keys for 30 days.
+A model tester then had a user of release 0.6 return after 48 days. That release's `device revoke` stops at any group that it cannot follow, so her stolen phone went on reading all her other groups.
+That is worse than the bugs of version 4, so it was undone. The test is `newer_rules_wait_for_a_device_that_is_away_for_weeks`.
 
 Relays used to check no version on a first epoch. They now withhold their vote until the feature is on, since a node of release 0.6 could not read the group.
 

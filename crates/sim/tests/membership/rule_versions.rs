@@ -88,29 +88,23 @@ fn relays_vote_for_no_rules_that_they_have_not_switched_on() {
     assert_eq!(world.epoch(ann, group), epoch);
 }
 
+/// Release 0.6 revokes no device while one of its groups has rules that it cannot follow.
 #[test]
-fn newer_rules_wait_a_month_for_a_device_that_is_away_and_for_good_for_one_in_use() {
-    for (is_away, weeks, is_left_behind) in [(true, 3, false), (true, 6, true), (false, 6, false)] {
-        let (mut world, [ann, bob, cat], group) = with_one_behind();
-        if is_away {
-            world.kill(cat);
+fn newer_rules_wait_for_a_device_that_is_away_for_weeks() {
+    let (mut world, [ann, bob, cat], group) = with_one_behind();
+    world.kill(cat);
+    for _ in 0..6 {
+        RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, seconds(0)));
+        world.run_for(seconds(20));
+        for device in [bob, ann] {
+            world.install_release(device, NEXT);
+            world.commit(device, group, Change::Rotate);
         }
-        for _ in 0..weeks {
-            RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, seconds(0)));
-            world.run_for(seconds(20));
-            for device in [cat, bob, ann].into_iter().skip(usize::from(is_away)) {
-                world.install_release(device, if device == cat { RULES_VERSION } else { NEXT });
-                world.commit(device, group, Change::Rotate);
-            }
-        }
-        if is_away {
-            world.start(cat);
-        }
-        [ann, bob, cat].into_iter().for_each(|device| world.open(device, group));
-        world.commit(ann, group, Change::Rotate);
-        world.run_for(seconds(10));
-        assert_eq!(needs_upgrade(&world, cat, group), is_left_behind, "after {weeks} weeks");
-        world.install_release(cat, NEXT);
-        world.assert_members(group, &[ann, bob, cat]);
     }
+    world.start(cat);
+    [ann, bob, cat].into_iter().for_each(|device| world.open(device, group));
+    world.commit(ann, group, Change::Rotate);
+    world.run_for(seconds(10));
+    assert!(!needs_upgrade(&world, cat, group));
+    world.assert_members(group, &[ann, bob, cat]);
 }

@@ -14,7 +14,6 @@ mod key_search;
 mod lead_in;
 mod leaving;
 mod lockout;
-mod newer_rules;
 mod nudge;
 mod own_devices;
 mod parting_keys;
@@ -111,9 +110,6 @@ pub(super) struct Summary {
     /// The user was still a member when the group was cleared, so a pardon may bring it back.
     #[serde(deserialize_with = "crate::rows::or_default")]
     was_cleared_with_user: bool,
-    /// Since when this device, an admin's, has seen others keep the group under older rules.
-    #[serde(deserialize_with = "crate::rows::or_default")]
-    rules_held_up_unix_s: Option<u64>,
 }
 
 /// The rest of the device, as a group sees it.
@@ -183,7 +179,6 @@ impl Group {
             is_title_stale: false,
             mailed_links: Vec::new(),
             was_cleared_with_user: false,
-            rules_held_up_unix_s: None,
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }

@@ -118,7 +118,18 @@ impl Group {
         chores.into_iter().for_each(|chore| _ = self.ask_once(context, chore));
     }
 
-    pub(super) fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {
+    /// The first device to say so waits until it has another intent, so that an upgrade alone makes no epochs.
+    /// Returns whether it has made a wish.
+    pub(super) fn announce_rules(&mut self, context: &mut Context) -> bool {
+        let (rules, device) = (context.rules_in_use(), context.account.identity().device());
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        let has_intent = || self.wishes.values().any(|wish| wish.intent.is_some() && !wish.is_leave());
+        (roster.filter(|roster| roster.rules_of(device).max(roster.oldest_rules()) < rules))
+            .is_some_and(|roster| roster.can_any_follow(rules) || has_intent())
+            && self.ask_once(context, Action::FollowRules(rules))
+    }
+
+    fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {
         let is_wished = |wish: &Wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action);
         let is_new = !self.upkeep.asked.contains(&action) && !self.wishes.values().any(is_wished);
         if is_new {
