@@ -69,6 +69,10 @@ impl Calendar {
         Some(self.own.unix_s.saturating_add_signed(correction_s))
     }
 
+    pub fn own_date(&self) -> u64 {
+        self.own.unix_s
+    }
+
     /// The date, or failing that the device's own.
     pub fn best_guess(&self) -> u64 {
         self.date().unwrap_or(self.own.unix_s)

@@ -196,6 +196,10 @@ impl<S: Store> Host for Context<S> {
         self.calendar.date()
     }
 
+    fn own_date(&self) -> u64 {
+        self.calendar.own_date()
+    }
+
     fn rng(&mut self) -> &mut Rng {
         &mut self.rng
     }

@@ -18,6 +18,8 @@ pub trait Host {
     /// The agreed date in Unix seconds, for every expiry and schedule. `None` until a relay has confirmed the device's
     /// clock or a majority has corrected it.
     fn date(&self) -> Option<u64>;
+    /// By the device's own clock, which may be wrong. It is good for ages that span restarts.
+    fn own_date(&self) -> u64;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
 

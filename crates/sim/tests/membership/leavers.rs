@@ -31,10 +31,11 @@ fn join(world: &mut World, device: Dev, link: &InviteLink) {
 
 #[test]
 fn a_join_that_has_waited_in_a_backup_or_on_another_device_undoes_no_leave() {
-    for is_backup in [true, false] {
+    for (is_backup, error_s) in [(true, 0), (false, 0), (false, 3600), (false, -3600)] {
         let (mut world, [ann, bob], group, link) = with_a_lasting_link();
         let stale = if is_backup { world.copy_device(bob) } else { linked(&mut world, bob) };
         world.isolate(stale);
+        world.jump_clock(stale, error_s, seconds(0));
         let waiting = accept(&mut world, stale, &link);
         world.run_for(seconds(2));
         world.kill(stale);
@@ -62,4 +63,17 @@ fn a_join_that_waits_behind_its_own_devices_leave_brings_the_user_back() {
     world.open(ann, group);
     changes.into_iter().for_each(|change| _ = world.await_outcome(bob, change).unwrap());
     world.assert_members(group, &[ann, bob]);
+}
+
+#[test]
+fn a_device_with_a_slow_clock_joins_after_its_user_has_left() {
+    let (mut world, [_, bob], group, link) = with_a_lasting_link();
+    let phone = linked(&mut world, bob);
+    world.kill(phone);
+    join(&mut world, bob, &link);
+    world.commit(bob, group, Change::Leave);
+    world.run_for(seconds(5));
+    world.jump_clock(phone, -3600, seconds(0));
+    world.start(phone);
+    join(&mut world, phone, &link);
 }

@@ -69,6 +69,10 @@ impl Guest {
         self.replica.is_some() && !self.has_expired
     }
 
+    pub fn seated_in(&self) -> Option<u64> {
+        Some(self.replica.as_ref()?.member.roster().seat(self.seat.device())?.joined)
+    }
+
     pub fn can_commit(&self) -> bool {
         self.is_seated()
             && self.replica.as_ref().is_some_and(|held| held.member.status() != Status::LockedOut)

@@ -100,12 +100,16 @@ impl Group {
         }
     }
 
-    /// Whether the user has left since the app asked to join. A device outside the group can tell only by the dates.
+    /// Whether the user has left since the app asked to join. A device outside the group has only its clock to go by,
+    /// so it compares ages, which a wrong date does not change.
     pub(super) fn would_undo_a_leave(&self, context: &Context, way: Way) -> Option<bool> {
         let Way::Link(id) = way else { return None };
-        let (wish, guest) = (self.wishes.get(&id)?, self.guests.get(way)?.replica.as_ref()?);
-        let (epoch, unix_s) = guest.member.roster().leave_of(context.account.identity().user())?;
-        Some(wish.known_epoch < epoch && context.changes.ledger.get(wish.change?)?.asked_unix_s < unix_s)
+        let (wish, guest) = (self.wishes.get(&id)?, self.guests.get(way)?);
+        let (epoch, unix_s) =
+            guest.replica.as_ref()?.member.roster().leave_of(context.account.identity().user())?;
+        let is_older = context.host.own_date().saturating_sub(wish.asked_on)
+            > context.host.date()?.saturating_sub(unix_s);
+        Some(wish.known_epoch < epoch && guest.seated_in()? <= epoch && is_older)
     }
 
     pub(super) fn is_member_as_other(&self, user: UserId, role: Role) -> bool {

@@ -65,6 +65,9 @@ pub(in crate::membership) struct Wish {
     /// The newest epoch that the app knew of when it asked. For a join, that includes a leave which it follows.
     #[serde(deserialize_with = "crate::rows::or_default")]
     pub(super) known_epoch: u64,
+    /// When the app asked, by [`Host::own_date`].
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub(super) asked_on: u64,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// What the outbox calls the record.
@@ -108,6 +111,7 @@ impl Group {
             remakes: 0,
             request: Some(StreamId(random_bytes(context.host.rng()))),
             known_epoch: self.info().epoch,
+            asked_on: context.host.own_date(),
             intent: None,
             digest: None,
             is_posted: false,
