@@ -13,7 +13,7 @@
 | Count a single relay's claim. | Rejected. One liar could keep every board unsynced. The claim has its own field, and the calls that hand out a copy now fail on it. |
 | Count what the own relay or two witnesses have named, once it has been missing for 2.5 s. | **Chosen.** It sends nothing, and 2.5 s is what a round already allows for delivery. |
 
-A live paste is known to be missing only at the next routine round, so the status can be about 20 s late.
+A live paste was at first missed only at the next routine round. It now [starts a round itself](bugs/synced-while-a-paste-arrives.md).
 
 ## How fresh each action must be
 

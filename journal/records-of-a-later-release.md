@@ -19,6 +19,6 @@ The record stays among the waiting ones, which are stored, so an upgrade merges 
 ## What is left
 
 A device that lacks a feature cannot check a relay's own kind of record, so a lying relay can keep a board unsynced for it until it is upgraded.
-A device skips a real later record if its writer has been removed and the device has not heard of the feature. That takes a relay that withholds the charter, for the whole time from the activation to the removal.
+Witnesses that sign for features do not help there, since the feature really is on. They did end [the skipping of a removed writer's record](bugs/hidden-feature-skips-a-record.md).
 
 The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. The simulator has one release's code, so it is `scripts/mixed-releases` that merges a real later payload after an upgrade.

@@ -11,3 +11,5 @@ A model tester of 230106d0 found it. `export()` gave the same old copy, and did 
 **Tests.** `a restore beside two relays reads them first` and `an export ends although the board cannot be synced`, in `web/tests/export.test.ts`.
 
 **Cost.** At first a restore no longer worked offline, as it had in 0.6.0. It does again, and `a version that the device has is restored offline` shows that. An export that cannot be confirmed takes up to 15 s to reject.
+
+**Against 0.6.0's manual.** That promised the device's own copy after five seconds without three relays, so a connected program can now get a rejection. We kept the break, since a backup that silently lacks saved edits is worse. The changelog has the upgrade step, and the manual passes `ownCopy` where it rescues refused edits.

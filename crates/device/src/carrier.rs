@@ -11,6 +11,7 @@ use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
 use tessellate_wire::{Malformed, Shards, Time, Topic, codec, encode};
 
 use crate::link::Link;
+use crate::reading::slow_runs::SlowRuns;
 use crate::timers::{
     ASK_CONGESTED_EVERY, CONGESTION_EXCUSES, LONGEST_EXCUSE, LOOK_FOR_PONG_EVERY, NARROW_TIME_PER_BYTE,
     NEXT_PART_WITHIN,
@@ -39,6 +40,7 @@ pub(crate) struct Carrier {
     wants_pong: Cell<bool>,
     /// When a page or run last brought something new.
     pub helped_at: Time,
+    pub slow_runs: SlowRuns,
 }
 
 struct Arriving {

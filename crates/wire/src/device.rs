@@ -381,6 +381,17 @@ pub enum ToDevice {
     Unknown(Bytes),
 }
 
+impl ToDevice {
+    /// The board of a [`ToDevice::Run`], from the start of its frame.
+    pub fn board_of_run(start: &[u8]) -> Option<BoardId> {
+        const RUN: usize = 7;
+        match crate::codec::decode_first::<(usize, usize, Topic)>(start) {
+            Ok(((_length, RUN, Topic::Board(board)), _)) => Some(board),
+            _ => None,
+        }
+    }
+}
+
 framed!(body ToDevice);
 
 impl Serialize for ToDevice {

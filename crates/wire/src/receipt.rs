@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::{Heads, LogId};
 use crate::{
-    Federation, Hash, RelayId, RelaySet, RelaySigned, RelaySigner, Signable, Signature, Topic, merkle,
+    Features, Federation, Hash, RelayId, RelaySet, RelaySigned, RelaySigner, Signable, Signature, Topic,
+    merkle,
 };
 
 /// "I have synced the records of this batch." Each relay computes the root from the records that it holds.
@@ -97,7 +98,8 @@ pub struct Holds {
     /// The newest epoch that the signer knows for the topic's group.
     pub epoch: Option<u64>,
     pub heads: Heads,
-    /// The digests of a trimmed board's confirmed snapshots. Routine answers leave them out.
+    /// The digests of a trimmed board's confirmed snapshots. Routine answers leave them out. The last may instead
+    /// [name features](Holds::naming).
     pub snapshots: Vec<Hash>,
     /// On a board with branches, the logs that are trimmed to their ends. One may be the start of a story that goes on
     /// under another name, which nobody can tell any more.
@@ -108,7 +110,29 @@ pub struct Holds {
     pub is_durable: bool,
 }
 
+/// No digest begins like this.
+const FEATURES_TAG: &[u8; 24] = b"tessellate features are ";
+
 impl Holds {
+    /// Has a board's witness name the federation's features, if a device that looks for them could lack one. They
+    /// stand among the digests, since earlier releases could not check a signature on a further field.
+    #[must_use]
+    pub fn naming(mut self, features: Features) -> Holds {
+        if matches!(self.topic, Topic::Board(_)) && !Features::SAFEGUARDS.contains(features) {
+            let mut entry = [0; 32];
+            let (tag, bits) = entry.split_at_mut(FEATURES_TAG.len());
+            tag.copy_from_slice(FEATURES_TAG);
+            bits.copy_from_slice(&features.0.to_le_bytes());
+            self.snapshots.push(Hash(entry));
+        }
+        self
+    }
+
+    pub fn features(&self) -> Features {
+        let bits = self.snapshots.last().and_then(|last| last.0.strip_prefix(FEATURES_TAG)?.try_into().ok());
+        Features(bits.map_or(0, u64::from_le_bytes))
+    }
+
     /// How many of a log's first records the signer has in no form.
     pub fn lost_of(&self, log: LogId) -> u64 {
         self.rootless.iter().find(|(story, _)| *story == log).map_or(0, |(_, base)| *base)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// A set of features, each of which has a number below 64 for good.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Features(u64);
+pub struct Features(pub(crate) u64);
 
 /// Something that a release can do, and that protocol 6 began without.
 pub struct Feature {

@@ -244,7 +244,7 @@ impl<D: Document> Full<D> {
         if self.gap_check.take_if(|(at, _)| core.context.is_due(feed.topic, *at)).is_some() {
             witnesses.ask_by(now);
         }
-        if self.content.kept.bytes > KEPT_BYTES {
+        if self.content.kept.bytes > KEPT_BYTES || self.content.replica.awaits_features {
             witnesses.ask_by(now + SOON);
         }
         let needs_evidence = waiting > 0 || self.content.kept.has_doubts();

@@ -508,7 +508,9 @@ impl<D: Document> Board<D> {
         #[cfg(feature = "light")]
         let is_loading = is_loading || self.tally.load(core, self.id);
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
-        let is_outdated = self.full.as_ref().is_some_and(|full| full.content.replica.has_unreadable);
+        let is_outdated = self.full.as_ref().is_some_and(|full| {
+            full.content.replica.has_unreadable || self.is_outdated && full.content.replica.awaits_features
+        });
         if !std::mem::replace(&mut self.is_outdated, is_outdated) && is_outdated {
             let refusal = Refusal::Outdated { lacking: core.context.config.lacking_features() };
             core.context.emit(Event::Throttled { board: self.id, refusal });
@@ -554,7 +556,7 @@ impl<D: Document> Board<D> {
             && !self.feed.has_retreated
             && (!self.is_synced || (is_witnessed && has_gaps))
             && !is_loading
-            && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
+            && self.is_settled(core)
         {
             if let Some(full) = &mut self.full {
                 full.content.forgo_gaps(core);
@@ -568,7 +570,7 @@ impl<D: Document> Board<D> {
                 }
             }
         }
-        self.review_lag(&mut core.context, is_complete);
+        self.review_lag(core, is_complete);
         if self.feed.has_retreated {
             self.notice_retreat(outbox);
             core.context.agenda.touch(self.feed.topic);

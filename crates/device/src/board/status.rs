@@ -4,7 +4,7 @@ use tessellate_wire::Time;
 
 use super::Board;
 use super::timers::LAG_BORNE_FOR;
-use crate::context::Context;
+use crate::context::{Context, Core};
 use crate::{BoardStatus, Document, Event, Store};
 
 /// Whether the device knows of records that it has yet to merge.
@@ -86,8 +86,17 @@ impl<D: Document> Board<D> {
         begins
     }
 
+    /// Witnesses overtake the records that are on their way, and so show whether the device is behind.
+    pub fn handle_slow_run<S: Store>(&mut self, context: &mut Context<S>) {
+        if self.witnesses.is_synced {
+            self.witnesses.ask_by(context.now());
+            context.agenda.touch(self.feed.topic);
+        }
+    }
+
     /// `is_complete` says that all which is read is merged.
-    pub(super) fn review_lag<S: Store>(&mut self, context: &mut Context<S>, is_complete: bool) {
+    pub(super) fn review_lag<S: Store>(&mut self, core: &mut Core<S>, is_complete: bool) {
+        let context = &mut core.context;
         if self.feed.is_behind() || self.witnesses.are_ahead() || !is_complete {
             if self.lag == Lag::None && (self.is_caught_up || self.is_resumed) {
                 self.lag = Lag::Since(context.now());
@@ -97,7 +106,18 @@ impl<D: Document> Board<D> {
             }
         } else if self.feed.is_subscribed() && std::mem::take(&mut self.lag) == Lag::Lasting && self.is_synced
         {
-            context.emit(Event::Synced { board: self.id });
+            if self.is_settled(core) {
+                core.context.emit(Event::Synced { board: self.id });
+            } else {
+                // A record that is read may still await its verdict, as a removed writer's does.
+                self.is_synced = false;
+                self.witnesses.resync_at_same_relay();
+                core.context.agenda.touch(self.feed.topic);
+            }
         }
+    }
+
+    pub(super) fn is_settled<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
     }
 }

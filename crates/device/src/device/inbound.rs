@@ -41,6 +41,12 @@ impl<S: Store, D: Document> Device<S, D> {
             let message = match message {
                 Ok(ToDevice::Part(_)) if is_assembled => Err(Malformed("a part lies within a part".into())),
                 Ok(ToDevice::Part(part)) => {
+                    let now = context.clock.now;
+                    let slow =
+                        context.carrier.slow_runs.handle_part(&part, |id| self.boards.contains_key(id), now);
+                    if let Some(board) = slow.and_then(|id| self.boards.get_mut(&id)) {
+                        board.handle_slow_run(context);
+                    }
                     match context.carrier.handle_part(&mut context.link, connection, part, context.clock.now)
                     {
                         Ok(whole) => {

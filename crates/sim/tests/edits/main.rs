@@ -48,6 +48,7 @@ mod new_operator;
 mod news;
 mod odd_updates;
 mod office;
+mod offline_adds;
 mod old_keys;
 mod one_relay;
 mod opening;

@@ -136,7 +136,6 @@ fn turn_on_later_feature(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "it is synced without the record")]
 fn a_device_from_which_a_feature_is_hidden_waits_for_a_removed_writers_later_record() {
     let (mut world, [ann, bob, cy], group) = team(1);
     crate::move_to(&mut world, bob, relay(4));

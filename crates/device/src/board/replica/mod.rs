@@ -69,6 +69,8 @@ pub(super) struct Replica {
     pub is_blocked: bool,
     /// Whether one is waiting for a later release. The board is then not synced, and no snapshot is made or confirmed.
     pub has_unreadable: bool,
+    /// Witnesses have yet to say whether a removed writer's record may be of a later release.
+    pub awaits_features: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
     /// The streams that stop at such a blob, if relays out of reach may have saved it.
@@ -150,6 +152,7 @@ impl Replica {
             has_pending_changed,
             is_blocked,
             has_unreadable: false,
+            awaits_features: false,
             lacks_blob,
             stopped: Set::default(),
             is_fetching_blob: false,

@@ -3,16 +3,21 @@
 //! Such a record waits, so that an upgrade merges it, and meanwhile the board is incomplete. But a faulty member or
 //! relay can make one up, and no upgrade would help. Real ones come only with a feature that the federation has turned
 //! on. So a device that has all of those waits only on the word of a present writer, whom an admin can remove.
+//! The own relay could hide a feature, so a removed writer's record is given up only on the word of witnesses.
 
 use strum::EnumCount;
 use tessellate_wire::Topic;
 use tessellate_wire::codec::decode_first;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::{Authored, LaterRecord};
 
 use super::Replica;
 use crate::Store;
 use crate::context::Core;
 use crate::membership::{Authority, ContentKey};
+use crate::reading::cursor::WITH_ONE_HONEST;
+use crate::reading::holdings::Question;
 use crate::sealing::{Payload, unseal};
 
 impl Replica {
@@ -44,5 +49,22 @@ impl Replica {
         let may_count = authority == Authority::Holds || !core.context.config.lacking_features().is_empty();
         self.has_unreadable |= may_count;
         may_count
+            || matches!(authority, Authority::LostIn(epoch) if self.may_be_of_hidden_feature(core, epoch))
+    }
+
+    /// Goes by the relays that have answered since the writer's `removal`.
+    fn may_be_of_hidden_feature<S: Store>(&mut self, core: &Core<S>, removal: u64) -> bool {
+        let known = core.context.config.release.features;
+        let [deny, name] = [true, false].map(|has_all| {
+            let says_so =
+                |holds: &Holds| holds.epoch >= Some(removal) && known.contains(holds.features()) == has_all;
+            core.context.holdings.relays(Topic::Board(self.board), Question::EARLIEST, says_so).len()
+        });
+        let is_named = name >= WITH_ONE_HONEST;
+        let is_open = !is_named && deny < MAJORITY;
+        self.has_unreadable |= is_named;
+        self.awaits_features |= is_open;
+        self.is_blocked |= is_open;
+        is_named || is_open
     }
 }

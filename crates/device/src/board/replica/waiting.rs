@@ -110,7 +110,7 @@ impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
     pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
         (self.is_blocked, self.lacks_blob, self.is_fetching_blob) = (false, false, false);
-        self.has_unreadable = false;
+        (self.has_unreadable, self.awaits_features) = (false, false);
         self.stopped.clear();
         self.unchecked.clear();
         let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);

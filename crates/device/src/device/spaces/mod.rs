@@ -158,6 +158,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.checks.restart(shards);
         // No subscription leads to a closed board of a space.
         self.core.context.wake_for_renewals();
+        self.wake_for_shares();
     }
 
     pub(super) fn attend_to_space(&mut self, group: GroupId) {

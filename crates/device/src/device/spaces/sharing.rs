@@ -73,6 +73,12 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    pub(super) fn wake_for_shares(&mut self) {
+        let context = &mut self.core.context;
+        let waiting = context.shared_spaces.iter().filter(|(_, wishes)| !wishes.is_empty());
+        waiting.for_each(|(group, _)| context.agenda.touch(Topic::Group(*group)));
+    }
+
     fn list_for_share(&mut self, group: GroupId) {
         if Lists::is_stored(&self.core.context.rows, group) {
             self.watch_space(group);

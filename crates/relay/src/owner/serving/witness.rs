@@ -185,6 +185,7 @@ impl<S: Store> Owner<S> {
             let is_durable = !matches!(topic, Topic::Intents(_));
             let rootless = if has_branches { self.shared.rootless_stories(topic) } else { Vec::new() };
             let holds = Holds { topic, nonce, epoch, heads, snapshots, emptied, rootless, is_durable };
+            let holds = holds.naming(self.shared.cx.federation.features);
             // A sync's fourth witness need only say that it has no more, so a slow disk must not hold that up.
             if matches!((topic, haste), (Topic::Board(_), Haste::Hurried))
                 && self.shared.when_synced.is_slow(self.shared.cx.now())
