@@ -49,8 +49,14 @@ A model tester then took out the copy and sign-out's deletion, and three of the 
 ## Cost
 
 On a heavily loaded machine, one run each, Chromium took 16 s for 300 MB in 100 boards, 41 s for the same in 10,000 boards, and 222 s for 3 GB. Node.js took 2 s, 2 s and 14 s.
-A copy that is cut short starts again, so sessions that are all shorter than one copy never finish it.
+A copy that is cut short is [taken up by the next host](bugs/short-visits-never-shred.md).
 
 ## What it does not change
 
-A tab that is [frozen](a-frozen-tab.md) in the middle of a write still keeps the others from saving. Reads of values, which now happen at any time, are committed as soon as they are asked, so that they wait for nothing in the tab.
+Reads of values, which now happen at any time, are committed as soon as they are asked, so that they wait for nothing in the tab.
+
+## What no page can do
+
+IndexedDB has no call or event for the state of its files, and a page cannot read them. So nothing can promise that they are clean when a call resolves, short of keys for each board, whose own files would go just as late.
+No test shows the delay for certain either, since Chromium often wins the race. One that searched straight after a sign-out found nothing, and was not kept.
+Without room for a second copy, the only database that could be deleted is the one with the device's keys and unsent work.

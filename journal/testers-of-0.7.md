@@ -150,8 +150,7 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 - A paste of 1.2 MB at 2 Mbit/s took 10 s to arrive, against 5.5 s on 0.6.0, and `synced` was false for 6 s. By reading, the app would then give up a restore.
 - After `connect()` and `remove()`, an edit in the same tick reached the removed member, on both releases. No promise is known to forbid that.
 - A viewer got a needless `reset` after a removal.
-- In Firefox, a download that did not fit left 3 MB of a quota of 20, and its rejection had no `code`.
-- A second change of token keys stalled the package for 20 s. `Renewal::retries` seems not to be reset by getting online.
+- In Firefox, a download that did not fit left 3 MB of a quota of 20.
 - With two relays half cut off, single commands took up to 35 s on an overloaded machine.
 - On 0.6.0, a first board's date was 0 after all five relays were refilled, and `status` said `can_vote` in the manual's second case for `vouch`. Later fixes may cover both.
 - Two clusters never became ready, probably because their ports clashed.
@@ -176,6 +175,6 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 | Versions | Bind deletions to admins, object to a wrong snapshot automatically, and hold files that were named early. | `saveVersion` beside another call, a removal that races a restore, and a former member's objection after a move |
 | Unsaved work | | A rebuild while an edit waits for its copy, and a store of 0.6 with a closed gate |
 | Syncing | Have witnesses sign the federation's features, and leave a relay that drops promises. | Many more fresh seeds, and the order in which a device tries relays |
-| The package | Make `once` the only way to define a call. | Tiptap, BlockNote, Lexical's links, typing during a restore, two providers with subdocuments, `whenLoaded` offline, and Firefox with a broken list and a full quota |
+| The package | Read a board without storing it. | Tiptap, BlockNote, Lexical's links, typing during a restore, two providers with subdocuments, `whenLoaded` offline, and Firefox with a broken list and a full quota |
 | Overload | Report slow disks to devices. | The whole peak, and the cases of overload three times each on the final code |
 | Operators | Sign again at each rotation, and bound what one relay stores at another. | `--first-boot`, bind mounts, and two federations at one bucket's URL |

@@ -15,6 +15,7 @@ The tester suggested a row of ballast to delete. Offline, the app's next edits w
 **Test.** "a device whose own work fills the browser opens, exports that work and sends it", in `web/tests/browser-store.test.ts`.
 
 **Cost.** None with room. Without it, changes wait, and a device whose boards alone exceed the quota stays in that state.
+"a board that does not fit holds up no other work" shows that, and is expected to fail. Deleting the board's rows would only have it fetched again. The core would have to read a board without storing it, which was not built.
 
 ## Firefox
 

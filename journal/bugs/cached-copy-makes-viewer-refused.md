@@ -9,7 +9,8 @@
 **Fix.** The same as for [an undone restore](undone-restore-loses-formats.md). A copy that is loaded into a typed root before the provider exists is still tidied by Yjs.
 So if a viewer's catch-up adds only deletions, the host sends the page a copy of the board, and `tidying.ts` finds out whether they are marks whose loss alters no letter's formats. Those are no edit.
 Ignoring every deleted mark would have been simpler, but taking a format off deletes nothing else either.
+A model tester showed that a later edit can give a lost mark an effect, so the page checks again after others' edits, and emits `reset` if so. The test that begins "such a viewer is reset" shows that.
 
 **Test.** "neither a cached copy nor a restore makes Yjs delete formats" and "a viewer may load a cached copy before it has a provider" in `web/tests/documents.test.ts`.
 
-**Cost.** Such a viewer's page builds the board once more at each catch-up.
+**Cost.** Such a viewer's page builds the board once more at each catch-up, and up to once a second while others write.

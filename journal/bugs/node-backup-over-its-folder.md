@@ -12,3 +12,5 @@ File numbers alone would not do, since a crash during a start also leaves a late
 **Test.** "a backup that is copied over a later state of its folder opens as it was" in `web/tests/node-store.test.ts`.
 
 **Cost.** A start reads the manifest twice.
+
+**What is left.** A backup that was taken while the device ran, and is copied back before its next start, has no later manifest beside it. It is still reported as damage, until it is copied to an empty folder. That has no test yet.

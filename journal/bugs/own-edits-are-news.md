@@ -15,5 +15,7 @@ The finding is stored, so a board with news costs one page of about 1 KiB until 
 A witness's head is checked by its hash, or a relay could hide an edit by sending a longer log of records that are no edits.
 
 An edit that only frees a blob, or that publishes again what the app has seen, still counts as news. Only its plaintext tells it from others.
+A peek could decrypt it and pass over the first kind. But the same mark tells a device which boards to read before it adds someone, so that could hand a removed attachment to a newcomer. It would take a second mark, which was not built.
+`the_removal_of_an_attachment_that_the_board_never_showed_is_no_news` is expected to fail.
 
 **Tests.** `crates/sim/tests/edits/news.rs`.

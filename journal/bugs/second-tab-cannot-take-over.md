@@ -16,6 +16,10 @@
 
 **Cost.** A waiting tab has an idle worker, and each tab keeps two blobs. The store is now claimed after the WebAssembly has loaded, and not meanwhile.
 
-**What is left.** Where the copy cannot run, a tab's second worker still needs the server or the browser's cache.
+**Where the copy cannot run,** one freeze was still enough to leave a tab without a worker. A page now tries its copy once as it opens, which costs the start of a script without the WebAssembly.
+If that fails, it keeps a second worker loaded. It also no longer ends its last one at a freeze, since [another tab can have that done](frozen-worker-holds-the-store.md) when it needs the store.
+
+**What is left.** If that one fails or is deposed too while the server is away, the tab cannot run the device. A browser has no other way to make a worker, and the bindings allow one instance in each.
+A test that made the last worker fail hung, for a reason that was not traced, and was not kept. A script that a bundler has split was not tested.
 
 **Tests.** The two in `web/tests/tabs.test.ts` that end in "without the app's server". Two older ones there counted a page's workers to find the host, and now ask whether its one worker runs the device.

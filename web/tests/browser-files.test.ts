@@ -9,7 +9,7 @@ import type { Page } from 'playwright-core';
 
 import { filesWith, leavesFiles } from './support/files.js';
 import { buildHarness, createBoard, invite, newUser, resume, save, shows } from './support/harness.js';
-import { World, becomes, openTab } from './support/world.js';
+import { World, becomes, eventually, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -124,6 +124,57 @@ test('a tab that ends at any step of shredding loses nothing, and the next start
     visitor.line.mend();
     if (isDone) return assert.ok(step > 8);
   }
+});
+
+test('visits that are each too short for a copy of the store finish it together', async () => {
+  const { page, secret, line } = await deviceWithSecret(0);
+  line.cut();
+  const kept = await page.evaluate(async () => {
+    const other = new lib.TessellateProvider(client, await client.createBoard(), new lib.Y.Doc());
+    const ids = Array.from({ length: 100 }, (_, byte) => other.board.addAttachment(Uint8Array.of(byte)));
+    other.doc.getMap('board').set('ids', await Promise.all(ids));
+    return other.board.id;
+  });
+  // A worker's fourth step of a copy never ends.
+  const fault = `{
+    let steps = 0;
+    const { getAll } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.getAll = function (range, limit) {
+      if (limit && ++steps > 3) { globalThis.postMessage = () => {}; close(); }
+      return getAll.call(this, range, limit);
+    };
+  }`;
+  await page.context().route('**/assets/*.js', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: fault + (await response.text()) });
+  });
+  await page.workers().at(-1)?.evaluate(fault);
+  await page.evaluate(() => void provider.board.clear());
+  let visits = 0;
+  for (let isDone = false; !isDone;) {
+    await eventually(() => Promise.resolve(assert.equal(page.workers().length, 0)));
+    assert.ok(++visits < 12, 'each visit begins the copy anew');
+    await page.reload();
+    const stopped = page
+      .waitForEvent('worker')
+      .then((worker) => new Promise<false>((resolve) => worker.once('close', () => resolve(false))));
+    const shredded = page.evaluate(async () => {
+      await lib.start();
+      await client.devices();
+      return navigator.locks.request('tessellate/tessellate/shredding', () =>
+        client.devices().then(() => true),
+      );
+    });
+    isDone = await Promise.race([shredded, stopped]);
+  }
+  assert.ok(visits > 1);
+  await leavesFiles(world, secret);
+  await page.reload();
+  await becomes(await resume(page, kept), () => map.has('ids'), true);
+  const bytes = await page.evaluate(() =>
+    Promise.all((map.get('ids') as string[]).map(async (id) => (await provider.board.attachment(id))[0])),
+  );
+  assert.deepEqual(bytes, [...Array(100).keys()]);
 });
 
 test('edits that are made during shredding are kept', async () => {

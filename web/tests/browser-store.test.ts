@@ -131,8 +131,14 @@ for (const [kind, mask] of Object.entries({ download: 255, 'compressible downloa
       return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
     }, mask);
     await assert.rejects(
-      page.evaluate((id) => provider.board.attachment(id), id),
-      /Quota/i,
+      page.evaluate(
+        (id) =>
+          provider.board.attachment(id).catch((error: unknown) => {
+            throw new Error(`${(error as { code: string }).code} ${String(error)}`);
+          }),
+        id,
+      ),
+      /store-failed.*Quota/i,
     );
     await page.reload();
     await save(await resume(page, board), 'after', 'x'.repeat(200_000));
@@ -140,6 +146,21 @@ for (const [kind, mask] of Object.entries({ download: 255, 'compressible downloa
     // That edit could have gone out from memory. This resolves only once the disk has it too.
     await page.evaluate(() => client.createBoard());
   });
+
+test('a board that does not fit holds up no other work', { todo: 'a known issue' }, async () => {
+  const [ada, { page }] = await pair(world, root, 'editor', userWithQuota(world, root, 1 << 20));
+  await ada.page.evaluate(() => {
+    for (let key = 0; key < 40; key++) map.set(String(key), crypto.getRandomValues(new Uint8Array(50_000)));
+  });
+  await becomes(page, () => map.size, 40);
+  const outcome = await page.evaluate(() =>
+    Promise.race([
+      client.createBoard().then(() => 'stored'),
+      new Promise((resolve) => setTimeout(resolve, 3000, 'it waits')),
+    ]),
+  );
+  assert.equal(outcome, 'stored');
+});
 
 /** Offline, it adds attachments until one does not fit and then edits until one does not. */
 async function fillStorage({ page, line }: User): Promise<{ attachments: string[]; keys: number }> {

@@ -70,6 +70,29 @@ test('a viewer may load a cached copy before it has a provider', async () => {
   );
 });
 
+test('such a viewer is reset once a mark that Yjs took for redundant has an effect', async () => {
+  const [[ada, bo], cached] = [await pair(world, root, 'viewer'), boldTwice()];
+  await ada.page.evaluate((cached) => lib.Y.applyUpdate(provider.doc, Uint8Array.from(cached)), cached);
+  await becomes(bo.page, () => provider.doc.getText().toJSON(), 'draft plan');
+  const unbolded = await bo.page.evaluate(async (cached) => {
+    const [doc, other] = [new lib.Y.Doc(), new lib.Y.Doc()];
+    doc.getText();
+    lib.Y.applyUpdate(doc, Uint8Array.from(cached));
+    lib.open(provider.board.id, doc);
+    await provider.whenSaved();
+    provider.on('reset', () => provider.destroy());
+    // This deletes just the marks that the viewer still has.
+    lib.Y.applyUpdate(other, Uint8Array.from(cached));
+    other.transact((transaction) => {
+      for (let item = other.getText()._start; item; item = item.right)
+        if (!item.countable && !lib.Y.getItem(doc.store, item.id).deleted) item.delete(transaction);
+    });
+    return [...lib.Y.encodeStateAsUpdate(other)];
+  }, cached);
+  await ada.page.evaluate((update) => lib.Y.applyUpdate(provider.doc, Uint8Array.from(update)), unbolded);
+  await becomes(bo.page, () => provider.status, 'disconnected');
+});
+
 test('neither a cached copy nor a restore makes Yjs delete formats', async () => {
   const origins = await (
     await alone()
@@ -235,4 +258,34 @@ test("half of a surrogate pair in a map's key is the same for its author", { tod
     return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
   });
   assert.deepEqual([own, theirs], Array(2).fill('{"Hi \ufffd":"second"}'));
+});
+
+test('offline, a subdocument is loaded if the device has it, and an edit outlives its own provider', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  const open = (board: string) => {
+    lib.variables.provider = new lib.TessellateProvider(client, board, new lib.Y.Doc(), { subdocs: true });
+    lib.variables.map = provider.doc.getMap('board');
+  };
+  await ada.page.evaluate(open, board);
+  await ada.page.evaluate(async (board) => {
+    map.set('empty', new lib.Y.Doc());
+    const page = map.set('page', new lib.Y.Doc({ guid: 'page' }));
+    const own = new lib.TessellateProvider(client, `${board}/page`, page, { connect: false });
+    page.getText().insert(0, 'words');
+    await provider.whenSaved();
+    own.destroy();
+    await provider.whenSaved();
+    await client.close();
+  }, board);
+  ada.line.cut();
+  await ada.page.evaluate(() => lib.start());
+  await ada.page.evaluate(open, board);
+  await becomes(ada.page, () => map.size, 2);
+  await ada.page.evaluate(() => map.forEach((page) => (page as Y.Doc).load()));
+  const pages = () =>
+    ['page', 'empty']
+      .map((key) => map.get(key) as Y.Doc)
+      .map((page) => page.isLoaded && page.getText().toJSON());
+  await becomes(ada.page, pages, ['words', false]);
 });

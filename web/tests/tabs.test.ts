@@ -135,21 +135,52 @@ test('a tab takes over, and starts again after each freeze, without the app’s 
   await shows(bo.page, { round: 'last' });
 });
 
-test('a page that may not run a worker from memory still takes over without the app’s server', async () => {
-  const ada = await newUser(world, root);
-  const [board, second] = [await createBoard(ada), await openTab(ada)];
-  await second.evaluate(() => {
+const forbidBlobs = (page: Page) =>
+  page.evaluate(() => {
     const policy = { httpEquiv: 'Content-Security-Policy', content: "worker-src 'self'" };
     document.head.append(Object.assign(document.createElement('meta'), policy));
   });
+
+/** A tab that may not run a worker from memory has taken over, and the app's server is gone. */
+async function tabWithItsLastWorker() {
+  const ada = await newUser(world, root);
+  const [board, second] = [await createBoard(ada), await openTab(ada)];
+  await forbidBlobs(second);
   await resume(second, board);
   await ada.context.route('**/assets/**', (route) => route.abort());
   await ada.page.close();
   await save(second, 'taken', 'over');
-  await ada.context.unrouteAll();
-  const thaw = await freeze(second, { isWarned: true });
-  await thaw();
-  await save(second, 'started', 'again');
+  return second;
+}
+
+test('a page that may not run a worker from memory still takes over without the app’s server', async () => {
+  const second = await tabWithItsLastWorker();
+  for (let round = 1; round <= 3; round++) {
+    const thaw = await freeze(second, { isWarned: true });
+    await thaw();
+    await second.evaluate((round) => void map.set('round', round), round);
+    await becomes(second, () => provider.saveState, 'saved');
+  }
+});
+
+async function failWorker(page: Page): Promise<void> {
+  const failed = page.evaluate(() => new Promise((resolve) => client.once('error', resolve)));
+  await page.evaluate(() => client.devices());
+  await page.workers()[0]?.evaluate(() => void setTimeout(() => reportError(new Error('a fault'))));
+  await failed;
+}
+
+test('such a page has a worker in reserve', async () => {
+  const visitor = await world.visitor(root);
+  const page = await openTab(visitor);
+  await forbidBlobs(page);
+  await createBoard({ ...visitor, page, id: await page.evaluate(() => lib.start()) });
+  // A worker replaces its first listener once it has loaded.
+  const hasLoaded = () => !!onmessage && !onmessage.toString().includes('is-whole');
+  await eventually(async () => assert.equal(await page.workers()[1]?.evaluate(hasLoaded), true));
+  await visitor.context.route('**/assets/**', (route) => route.abort());
+  await failWorker(page);
+  await save(page, 'started', 'again');
 });
 
 for (const isWarned of [true, false]) {

@@ -59,7 +59,7 @@ export class Candidate {
       // If this fails, starting the worker tries again, and says why.
       await Promise.race([this.launcher.prepare().catch(() => undefined), whenAborted(tenure.signal)]);
       tenure.signal.throwIfAborted();
-      release = await platform.lockAsHost(this.device, tenure);
+      release = await platform.lockAsHost(this.device, tenure, this.launcher);
       tenure.signal.throwIfAborted();
       const worker = this.launcher.start(this.listener.start(), (message) =>
         message.type === 'ended' ? end(message.failure) : this.listener.receive(message),

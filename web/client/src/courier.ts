@@ -17,6 +17,8 @@ import { hasChanged } from './transactions.js';
 import type { BoardId, SaveState } from './types.js';
 
 const HALF_PAIR = 'an edit inserted half of a surrogate pair, which Yjs can only send as U+FFFD';
+/** Each check builds the whole board, so it covers all the edits of this long. */
+const CHECK_TIDYING_AFTER_MS = 1000;
 
 export interface Recipient {
   outermost: Outermost;
@@ -55,6 +57,9 @@ export class Courier {
   private toldUnsendable = false;
   /** The host has dropped the view, as for a malformed id or a board that was cleared. */
   private isDropped = false;
+  /** A viewer's document lacks marks of the board that had no effect. Later edits can give them one. */
+  private isTidied: boolean | undefined;
+  private isTidyingCheckDue = false;
   private hasLeftDocument = false;
   /** Of those since then, the first that has changed the document, or else the last. */
   private laterTransaction: Y.Transaction | undefined;
@@ -248,13 +253,32 @@ export class Courier {
     }
     try {
       if (message.type === 'opened' || message.type === 'progress' || message.type === 'updates')
-        this.edits.merge(message.updates);
+        this.merge(message.updates);
       if (this.isConnected && ['local', 'saved'].includes(this.saveState))
         noteAgreement(this.doc, this.board);
     } finally {
       if (this.isConnected) this.recipient.receive(message, before);
       this.recipient.handleChange();
     }
+  }
+
+  private merge(updates: Uint8Array[]): void {
+    this.edits.merge(updates);
+    if (!this.isTidied || this.isTidyingCheckDue || updates.length === 0) return;
+    this.isTidyingCheckDue = true;
+    // It fails only if the view is at its end.
+    setTimeout(() => void this.checkTidying().catch(() => undefined), CHECK_TIDYING_AFTER_MS);
+  }
+
+  private async checkTidying(): Promise<void> {
+    const board = await this.tab
+      .call('exportBoard', this.board, true)
+      .finally(() => (this.isTidyingCheckDue = false));
+    const { view, state } = this;
+    if (!view || !this.isConnected || !this.isTidied || onlyTidies(encodeState(this.doc, undefined), board))
+      return;
+    this.isTidied = false;
+    this.recipient.receive({ type: 'reset', view }, state);
   }
 
   private send(update: Uint8Array, transaction: Y.Transaction): void {
@@ -272,11 +296,12 @@ export class Courier {
     const { view, hostStateVector } = this;
     const contents = view && hostStateVector && this.encode(hostStateVector);
     if (!contents) return;
+    this.isTidied = board && onlyTidies(contents.update, board);
     this.tab.send({
       type: 'catch-up',
       view,
       ...contents,
-      onlyTidies: board && onlyTidies(contents.update, board),
+      onlyTidies: this.isTidied,
       sequence: ++this.sequence,
     });
     if (this.hasUnsent) this.lastOwn = this.sequence;

@@ -12,6 +12,7 @@ const VERSION = 2;
 /** How long the tabs of an erased device get to let go of its database. Only a frozen one takes longer. */
 const LEAVE_WITHIN_MS = 1000;
 export const [CURRENT, COMMITS, ERASED, IN_USE] = ['current', 'commits', 'erased', 'in-use'] as const;
+export const [COPYING, PROGRESS] = ['copying', 'progress'] as const;
 
 interface Schema extends DBSchema {
   rows: { key: BufferSource; value: Uint8Array | Blob };
@@ -19,8 +20,20 @@ interface Schema extends DBSchema {
   /**
    * The current host's term, a row for each earlier term, which fences that host out, the number of commits, and
    * that of the last commit for which shredding is owed. The spare database is marked while it is in use.
+   * `COPYING` is the term of the host that last worked on a copy, until rows go in another way than by a commit.
+   * An unfinished copy has only a row that says how far it has come, which is no number.
    */
-  hosts: { key: Term | typeof CURRENT | typeof COMMITS | typeof ERASED | typeof IN_USE; value: number };
+  hosts: {
+    key:
+      | Term
+      | typeof CURRENT
+      | typeof COMMITS
+      | typeof ERASED
+      | typeof IN_USE
+      | typeof COPYING
+      | typeof PROGRESS;
+    value: number;
+  };
 }
 
 export type Connection = IDBPDatabase<Schema>;

@@ -32,6 +32,11 @@ pub(super) struct Renewal {
 }
 
 impl Renewal {
+    /// Relays have taken the token, so a later refusal begins with short pauses.
+    pub fn handle_online(&mut self) {
+        self.retries = 0;
+    }
+
     /// A relay has turned the token down.
     pub fn handle_refusal(&mut self) {
         self.was_refused = true;

@@ -13,7 +13,7 @@ use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
 use crate::reading::mailbox::Mailbox;
 use crate::timers::USUAL_LATENESS;
-use crate::{Document, Event, Output, Store};
+use crate::{Connectivity, Document, Event, Output, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Time by which a turn is late does not count towards any timeout: the device was not listening.
@@ -142,6 +142,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let connectivity = self.connectivity();
         if connectivity != std::mem::replace(&mut self.reported, connectivity) {
             self.core.context.emit(Event::Connectivity(connectivity));
+            if connectivity != Connectivity::Offline {
+                self.renewal.handle_online();
+            }
         }
     }
 

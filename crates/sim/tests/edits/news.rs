@@ -205,3 +205,20 @@ fn among_many_closed_boards_just_those_with_anothers_edit_have_news() {
         assert_eq!(told(&world), edited);
     }
 }
+
+/// An open bug: only its plaintext tells such an edit from others.
+#[test]
+#[should_panic(expected = "it is told")]
+fn the_removal_of_an_attachment_that_the_board_never_showed_is_no_news() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let board = group.first_board();
+    let id = world.act(ann, |core| core.add_attachment(board, &[7; 100])).unwrap();
+    world.set(ann, group, "seen", "1");
+    await_key(&mut world, bob, group, "seen");
+    world.run_for(Duration::from_secs(1));
+    world.close(bob, group);
+    assert!(!has_news(&mut world, bob, group));
+    world.act(ann, |core| core.remove_attachment(board, id)).unwrap();
+    assert!(!has_news(&mut world, bob, group), "it is told");
+}

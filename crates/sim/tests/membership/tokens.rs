@@ -109,3 +109,27 @@ fn nodes_without_an_agreed_date_keep_to_a_users_allowance() {
     world.run_for(20 * SECOND);
     assert!(!is_saved(&mut world), "the debt was forgotten");
 }
+
+#[test]
+fn a_change_of_keys_is_not_held_up_by_the_pauses_of_an_earlier_outage() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.isolate(ann);
+    world.run_for(60 * SECOND);
+    (0..8).for_each(|_| world.act(ann, |core| core.offer_token(None)));
+    world.heal();
+    world.run_for(120 * SECOND);
+    assert!(is_served(&mut world, ann));
+
+    world.isolate(ann);
+    world.change_token_keys(vec![SecretKey::from(Seed([8; 32])).public()]);
+    world.run_for(60 * SECOND);
+    world.heal();
+    world.act(ann, |core| core.reconnect_now());
+    // The app's server does not have the new key yet.
+    let asks = |world: &mut World| {
+        world.act(ann, |core| core.take_token_request().then(|| core.offer_token(None)).is_some())
+    };
+    assert!(world.run_within(3 * SECOND, asks));
+    assert!(world.run_within(3 * SECOND, asks), "it does not ask again");
+}

@@ -2,6 +2,7 @@
 //
 // So the first is loaded before the client opens, and hands its files to the page, from which later ones are made.
 // They come from the server only if that fails, as under a content security policy or with a script in several files.
+// The page then keeps one loaded in reserve.
 
 import { failureOf } from '../errors.js';
 import type { FromWorker, Start, Urls, WorkerFiles } from '../protocol.js';
@@ -14,20 +15,29 @@ const NOT_LOADED = 'the worker could not be loaded; `workerUrl` can say where it
 
 export class BrowserLauncher implements Launcher {
   private files: WorkerFiles | undefined;
-  private next: { loaded: Promise<Worker>; life: AbortController } | undefined;
+  private copyRuns: boolean | undefined;
+  private trial: Promise<boolean> | undefined;
+  private next: { loaded: Promise<Worker>; life: AbortController; isLoaded?: boolean } | undefined;
 
   constructor(
     private readonly urls: Urls,
     private readonly knownCommits: (store: string) => number,
   ) {}
 
+  get needsServer(): boolean {
+    return !this.copyRuns && !this.next?.isLoaded;
+  }
+
   async prepare(): Promise<void> {
-    await this.loadNext().loaded;
+    const { loaded, life } = this.loadNext();
+    await loaded;
+    this.copyRuns = await (this.trial ??= this.tryCopy(life.signal));
   }
 
   start(start: Start, receive: (message: FromWorker) => void): DeviceWorker {
     const { loaded, life } = this.loadNext();
     this.next = undefined;
+    if (this.copyRuns === false) this.loadNext();
     let running: Worker | undefined;
     const tell = (message: FromWorker) => life.signal.aborted || receive(message);
     loaded
@@ -52,9 +62,29 @@ export class BrowserLauncher implements Launcher {
     if (this.next) return this.next;
     const life = new AbortController();
     const loaded = this.fromMemory(life.signal).catch(() => this.fromServer(life.signal));
-    const next = (this.next = { loaded, life });
-    loaded.catch(() => this.next === next && (this.next = undefined));
+    const next = (this.next = { loaded, life, isLoaded: false as boolean });
+    loaded.then(
+      () => (next.isLoaded = true),
+      () => this.next === next && (this.next = undefined),
+    );
     return next;
+  }
+
+  /** Whether a worker can be made of the copy alone. */
+  private async tryCopy(until: AbortSignal): Promise<boolean> {
+    if (!this.files?.script) return false;
+    const url = URL.createObjectURL(this.files.script);
+    let worker: Worker | undefined;
+    const runs = await new Promise<boolean>((resolve) => {
+      until.addEventListener('abort', () => resolve(false));
+      worker = new Worker(url, MODULE);
+      worker.onmessage = ({ data }) => resolve(data === true);
+      worker.onerror = () => resolve(false);
+      worker.postMessage('is-whole');
+    }).catch(() => false);
+    worker?.terminate();
+    URL.revokeObjectURL(url);
+    return runs;
   }
 
   private async fromMemory(until: AbortSignal): Promise<Worker> {

@@ -17,7 +17,7 @@ export const platform: Platform = {
 
   lock: (name, signal) => takeLock(name, { signal }),
 
-  async lockAsHost(device, tenure) {
+  async lockAsHost(device, tenure, launcher) {
     const [waiting, lose] = [new AbortController(), () => tenure.abort()];
     const signal = AbortSignal.any([tenure.signal, waiting.signal]);
     watchHost(device, signal, () => waiting.abort());
@@ -28,7 +28,10 @@ export const platform: Platform = {
     waiting.abort();
     // A worker can be frozen in the middle of a transaction, which would keep the next host out of the store.
     answerProbes(device, tenure.signal, lose);
-    if (typeof document !== 'undefined') document.addEventListener('freeze', lose, { signal: tenure.signal });
+    // One that may be the tab's last is ended only if another tab needs the store.
+    const onFreeze = () => launcher?.needsServer || lose();
+    if (typeof document !== 'undefined')
+      document.addEventListener('freeze', onFreeze, { signal: tenure.signal });
     return release;
   },
 

@@ -21,7 +21,7 @@ export interface Platform {
   /** Waits for the lock, and returns the call that releases it. */
   lock(name: string, signal: AbortSignal): Promise<() => void>;
   /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */
-  lockAsHost(device: string, tenure: AbortController): Promise<() => void>;
+  lockAsHost(device: string, tenure: AbortController, launcher?: Launcher): Promise<() => void>;
   newLauncher(urls: Urls): Launcher;
   /** The caller holds the host's lock. */
   erase(location: Location): Promise<void>;
@@ -37,6 +37,8 @@ export interface Platform {
 export interface Launcher {
   /** Resolves once the next worker needs nothing more from the network. */
   prepare(): Promise<void>;
+  /** The next worker would have to come from the app's server. */
+  readonly needsServer?: boolean;
   start(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
   /** Ends a worker that was prepared and never started. */
   close(): void;

@@ -1,9 +1,9 @@
 // The calls that read or remove an attachment, or add one in pieces.
 
 import type { AttachmentId, BoardId } from '../types.js';
-import { type Core, rethrowTrap } from './core.js';
-import type { Driver } from './driver.js';
+import { rethrowTrap } from './core.js';
 import type { OpenBoard } from './open-board.js';
+import type { CallDriver, Repeatable } from './repeatable.js';
 import type { Once } from './started-calls.js';
 
 /** An upload's progress is reported in steps of this share. */
@@ -18,12 +18,12 @@ export interface Reading {
 }
 
 /** What ends each of a tab's drafts and readers. */
-type Transfers = Map<string | number, (core: Core) => void>;
+type Transfers = Map<string | number, (core: Repeatable) => void>;
 
 const transfersByTab = new WeakMap<AbortSignal, Transfers>();
 
 export function makeAttachmentCalls(
-  driver: Driver,
+  driver: CallDriver,
   openBoard: (id: BoardId) => OpenBoard,
   once: Once,
   callerGone: AbortSignal,
@@ -43,8 +43,8 @@ export function makeAttachmentCalls(
   transfersByTab.set(callerGone, transfers);
 
   /** The answer may never come. */
-  const poll = async <T>(ask: (core: Core) => T | undefined): Promise<T> => {
-    const askWhileWanted = (core: Core) => {
+  const poll = async <T>(ask: (core: Repeatable) => T | undefined): Promise<T> => {
+    const askWhileWanted = (core: Repeatable) => {
       callerGone.throwIfAborted();
       return ask(core);
     };

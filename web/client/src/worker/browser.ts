@@ -39,7 +39,9 @@ const surroundings: Surroundings = {
   onOnline: (listener) => addEventListener('online', listener),
 };
 
-onmessage = async ({ data }: MessageEvent<WorkerFiles | Urls>) => {
+onmessage = async ({ data }: MessageEvent<WorkerFiles | Urls | 'is-whole'>) => {
+  // A script that a bundler has split has fetched its other parts.
+  if (data === 'is-whole') return postMessage(performance.getEntriesByType('resource').length === 0);
   const files = await ('script' in data ? load(data) : download(data));
   onmessage = ({ data }: MessageEvent<Start>) => run(data);
   postMessage({ type: 'loaded', files });

@@ -19,9 +19,9 @@ import type {
 } from '../types.js';
 import { makeAttachmentCalls } from './attachment-calls.js';
 import { type Change, type Core, type Started, rethrowTrap } from './core.js';
-import type { Driver } from './driver.js';
 import type { Lists } from './lists.js';
 import type { OpenBoard } from './open-board.js';
+import type { CallDriver, Repeatable } from './repeatable.js';
 import type { Once } from './started-calls.js';
 import { makeVersionCalls } from './versions.js';
 
@@ -29,7 +29,7 @@ export type Calls = ReturnType<ReturnType<typeof makeCalls>>;
 
 /** Each call may come again after a change of host. What must not happen twice goes through `once`. */
 export function makeCalls(
-  driver: Driver,
+  driver: CallDriver,
   lists: Lists,
   openBoard: (id: BoardId) => OpenBoard,
   dropBoards: (group: SpaceId) => void,
@@ -37,7 +37,7 @@ export function makeCalls(
   /** Whether a document in any tab holds edits that the device lacks, for this group or any. */
   awaitsEdits: (group?: SpaceId) => boolean,
 ) {
-  const stored = async <T>(call: (core: Core) => T) => {
+  const stored = async <T>(call: (core: Repeatable) => T) => {
     const result = driver.act(call);
     await driver.durable();
     return result;
@@ -169,7 +169,8 @@ export function makeCalls(
       await withTitles(space, once, (core) => core.renameBoard(board, title));
       lists.tell(space);
     },
-    keepCurrent: (board: BoardId, isKept: boolean) => stored((core) => core.keepCurrent(board, isKept)),
+    keepCurrent: (board: BoardId, isKept: boolean) =>
+      stored(() => once((core) => core.keepCurrent(board, isKept))),
     discardRefusedInSpace: (space: SpaceId) => discardRefused(driver.core.boardsWithWork(space), once),
 
     storeDocument: (board: BoardId, contents: Contents, outermost: Outermost) =>

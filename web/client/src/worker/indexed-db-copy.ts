@@ -2,13 +2,25 @@
 
 import { unwrap } from 'idb';
 
-import { type Connection, IN_USE } from '../indexed-db-schema.js';
+import { COPYING, type Connection, IN_USE, PROGRESS } from '../indexed-db-schema.js';
 import type { KeyRange, Write } from './core.js';
 import { EVERY_KEY, rangeOf } from './keys.js';
 
 /** What a step aims at. Sizes are not known beforehand, so it goes by the step before. */
 const STEP_BYTES = 4 << 20;
 const MAX_STEP_ROWS = 64;
+
+/** A state of the database in use. */
+export interface Stamp {
+  term: number;
+  commits: number;
+}
+
+/** Stored with each write to a copy, so that a later host can go on with it. */
+interface Progress extends Stamp {
+  erased: number | undefined;
+  rest: KeyRange;
+}
 
 export class Copy {
   /** The keys that are yet to be copied. */
@@ -17,12 +29,35 @@ export class Copy {
   isWhole = false;
   private failure: Error | undefined;
 
-  constructor(readonly database: Connection) {}
+  /** `erased` is the last commit whose deletions the copy has never held. */
+  constructor(
+    readonly database: Connection,
+    private readonly source: Stamp,
+    private readonly erased: number | undefined,
+  ) {}
+
+  get hasFailed(): boolean {
+    return !!this.failure;
+  }
+
+  /** Goes on where an earlier host has stopped, if the copy has missed none of its commits. */
+  async resume(left: Stamp): Promise<boolean> {
+    const progress = (await this.database.get('hosts', PROGRESS)) as Progress | undefined;
+    if (progress?.term !== left.term || progress.commits !== left.commits || progress.erased !== this.erased)
+      return false;
+    this.rest = progress.rest;
+    return true;
+  }
 
   /** A failure spoils only the copy, so it is kept for the next step. */
   async write(apply: (rows: IDBObjectStore) => void): Promise<void> {
+    if (this.failure) return;
+    const [{ term, commits }, { erased, rest }] = [this.source, this];
     try {
-      await change(this.database, ['rows'], (stores) => apply(stores.objectStore('rows')));
+      await change(this.database, ['rows', 'hosts'], (stores) => {
+        apply(stores.objectStore('rows'));
+        stores.objectStore('hosts').put({ term, commits, erased, rest } satisfies Progress, PROGRESS);
+      });
     } catch (error) {
       this.failure ??= error as Error;
     }
@@ -52,6 +87,7 @@ export class Copy {
     if (this.failure) throw this.failure;
     await change(this.database, ['hosts', 'late'], (stores) => {
       values.forEach((value, index) => stores.objectStore('hosts').put(value, keys[index]));
+      for (const key of [COPYING, PROGRESS]) stores.objectStore('hosts').delete(key);
       for (const edit of late) stores.objectStore('late').add(edit);
       if (this.database.name === spare) stores.objectStore('hosts').put(1, IN_USE);
       else stores.objectStore('hosts').delete(IN_USE);

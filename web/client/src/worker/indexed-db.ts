@@ -5,6 +5,7 @@ import { deleteDB, unwrap } from 'idb';
 import { TessellateError, isFull, storageCleared } from '../errors.js';
 import {
   COMMITS,
+  COPYING,
   CURRENT,
   type Connection,
   ERASED,
@@ -20,7 +21,7 @@ import { type Start, type Term, names } from '../protocol.js';
 import { type KeyRange, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded, notShredded } from './disk.js';
 import { collectGarbage } from './garbage.js';
-import { Copy } from './indexed-db-copy.js';
+import { Copy, type Stamp } from './indexed-db-copy.js';
 import { bounds, readRows } from './indexed-db-reads.js';
 import { rangeOf } from './keys.js';
 import { Turns } from './turns.js';
@@ -29,12 +30,16 @@ import { Turns } from './turns.js';
 const LEAST_FILE_BYTES = 4 << 10;
 /** A worker that was told to end has let go of its locks by then. */
 const FROZEN_AFTER_MS = 5000;
+/** A start that writes more before it shreds begins its copy anew. */
+const MAX_MISSED_BYTES = 16 << 20;
 
 export class IndexedDb implements Database {
   /** Of commits and the steps of a copy. */
   private readonly turns = new Turns();
   private readonly shreddings = new Turns();
   private copy: Copy | undefined;
+  /** How the last host left the store, and the writes that its unfinished copy has missed since, until the first shredding. */
+  private left: (Stamp & { missed: Write[][]; bytes: number }) | undefined;
   private hasRows = false;
   /** Safari's private windows are reported not to store one. */
   private takesBlobs = true;
@@ -47,17 +52,20 @@ export class IndexedDb implements Database {
     const look = async () => {
       const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
       const hosts = transaction.objectStore('hosts');
-      const [last = 0, stored = 0, anyRow] = await Promise.all([
+      const [last = 0, stored = 0, copying, anyRow] = await Promise.all([
         hosts.get(CURRENT),
         hosts.get(COMMITS),
+        hosts.get(COPYING),
         transaction.objectStore('rows').getKey(everyKey()),
       ]);
-      return { hosts, done: transaction.done, last, stored, isEmpty: anyRow === undefined };
+      return { hosts, done: transaction.done, last, stored, copying, isEmpty: anyRow === undefined };
     };
     const [tabs, found] = [(await tabLocks(device)).length, await look()];
     // The clock keeps terms rising when the database is deleted.
     const [term, commits] = [Math.max(found.last + 1, Date.now()), Math.max(found.stored, knownCommits)];
     const claimed = new IndexedDb(store, database, disconnect, term, commits, onLost);
+    if (!found.isEmpty && found.copying)
+      claimed.left = { term: found.copying, commits: found.stored, missed: [], bytes: 0 };
     const fence = async ({ hosts, done, last }: typeof found, isAlone: boolean) => {
       // With no other tab, no earlier host can wake up.
       const clearing = isAlone && hosts.delete(IDBKeyRange.upperBound(Infinity));
@@ -107,9 +115,14 @@ export class IndexedDb implements Database {
     const keys = await this.readKeys(Rows.downloadRange());
     const doomed = [...Rows.ofKeys(keys).unfinishedDownloads(), ...cached];
     await this.turns.take(async () => {
+      this.left = undefined;
       this.copy?.giveUp();
-      const { store: rows, done } = this.database.transaction('rows', 'readwrite');
-      await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
+      const transaction = this.database.transaction(['rows', 'hosts'], 'readwrite');
+      await Promise.all([
+        ...doomed.map((key) => transaction.objectStore('rows').delete(key)),
+        transaction.objectStore('hosts').delete(COPYING),
+        transaction.done,
+      ]);
     });
     return doomed.length > 0;
   }
@@ -131,6 +144,7 @@ export class IndexedDb implements Database {
   commit(writes: Write[], shreds = false): Promise<void> {
     return this.turns.take(async () => {
       await this.commitNow(writes, shreds);
+      this.noteMissed(writes);
       await this.copy?.write((rows) => this.apply(writes, rows));
     });
   }
@@ -140,20 +154,24 @@ export class IndexedDb implements Database {
     return this.shreddings.take(async () => {
       const [erased, spare] = [await this.database.get('hosts', ERASED), names.spare(this.store)];
       // A copy may have outlived its device, if the app has deleted the database.
-      if (erased === undefined && (await findDatabases(this.store)).other === undefined) return;
+      if (erased === undefined && (await findDatabases(this.store)).other === undefined) {
+        this.left = undefined;
+        return;
+      }
       let release: (() => void) | undefined;
       try {
         release = await takeLock(names.shredding(this.store), {
           signal: AbortSignal.timeout(FROZEN_AFTER_MS),
         });
-        if (this.database.name !== spare) await this.moveTo(spare);
-        await this.moveTo(this.store);
+        if (this.database.name !== spare) await this.moveTo(spare, erased);
+        await this.moveTo(this.store, erased);
       } catch (error) {
         // This is enough for a small store.
         await compact(this.store);
         if (isFull(error)) throw notShredded('the browser has too little room');
         throw (error as Error).name === 'TimeoutError' ? notShredded('another tab is frozen') : error;
       } finally {
+        this.left = undefined;
         release?.();
         await collectGarbage().catch(() => undefined);
       }
@@ -202,12 +220,39 @@ export class IndexedDb implements Database {
     }
   }
 
-  /** Copies the rows to a new database, and deletes the old one. Commits go to both between the steps. */
-  private async moveTo(name: string): Promise<void> {
+  private noteMissed(writes: Write[]): void {
+    if (!this.left) return;
+    this.left.missed.push(writes);
+    for (const [key, value] of writes) this.left.bytes += key.length + (value?.length ?? 0);
+    if (this.left.bytes > MAX_MISSED_BYTES) this.left = undefined;
+  }
+
+  /** Takes up the last host's copy if it can, since every visit may be too short for a whole one. */
+  private async beginCopy(name: string, erased: number | undefined): Promise<Copy> {
+    const open = async () => new Copy(await connect(name, this.onLost), this, erased);
+    const earlier = this.left && (await open().catch(() => undefined));
+    const isResumed = await this.turns.take(async () => {
+      const { left } = this;
+      this.left = undefined;
+      if (!left || !earlier || !(await earlier.resume(left).catch(() => false))) return false;
+      await (this.copy = earlier).write((rows) => this.apply(left.missed.flat(), rows));
+      return true;
+    });
+    if (earlier && isResumed) return earlier;
+    earlier?.database.close();
     await deleteDB(name);
-    const [old, copy] = [this.database, new Copy(await connect(name, this.onLost))];
+    const copy = await open();
+    return this.turns.take(() => Promise.resolve((this.copy = copy)));
+  }
+
+  /** Copies the rows to a new database, and deletes the old one. Commits go to both between the steps. */
+  private async moveTo(name: string, erased: number | undefined): Promise<void> {
+    const [old, copy] = [this.database, await this.beginCopy(name, erased)];
     try {
-      await this.turns.take(() => Promise.resolve((this.copy = copy)));
+      await this.turns.take(async () => {
+        if (!copy.hasFailed)
+          await this.transact((rows) => rows.transaction.objectStore('hosts').put(this.term, COPYING));
+      });
       while (!copy.isWhole)
         await this.turns.take(async () => {
           const step = await readRows(this.database, [copy.rest], copy.stepRows);

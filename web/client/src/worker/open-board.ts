@@ -12,7 +12,7 @@ import { isOffline, readBoard } from './reading.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
 const FORWARD_BYTES = 128 << 10;
-export const EMPTY_UPDATE_BYTES = 2;
+const EMPTY_UPDATE_BYTES = 2;
 /** A smaller copy of a board costs little to send again, so it is stored at once. */
 const LARGE_COPY_BYTES = 64 << 10;
 const LONGEST_HOLD_MS = 30_000;
@@ -328,6 +328,11 @@ export class OpenBoard {
     const { caughtUp, standing } = this.status();
     if (!caughtUp && !this.isSyncingAgain && standing === 'writer' && !isOffline(this.driver))
       throw new TessellateError('unavailable', 'the board cannot be read now, so nothing was changed');
+  }
+
+  /** The board counts as unsaved until all that it holds now is saved, whoever wrote that. */
+  relyOnContent(): void {
+    this.driver.act((core) => core.applyDifference(this.id, new Uint8Array(EMPTY_UPDATE_BYTES)));
   }
 
   close(): void {

@@ -3,19 +3,19 @@
 import { TessellateError } from '../errors.js';
 import type { BoardId, Version, VersionId } from '../types.js';
 import type { Core } from './core.js';
-import type { Driver } from './driver.js';
-import { EMPTY_UPDATE_BYTES, type OpenBoard } from './open-board.js';
+import type { OpenBoard } from './open-board.js';
+import type { CallDriver, Repeatable } from './repeatable.js';
 import type { Once } from './started-calls.js';
 
 export function makeVersionCalls(
-  driver: Driver,
+  driver: CallDriver,
   openBoard: (id: BoardId) => OpenBoard,
   once: Once,
   callerGone: AbortSignal,
 ) {
   /** The last try may leave work for a turn, as the first does. */
-  const answer = async <T>(ask: (core: Core) => T | undefined) => {
-    const again = (core: Core) => {
+  const answer = async <T>(ask: (core: Repeatable) => T | undefined) => {
+    const again = (core: Repeatable) => {
       callerGone.throwIfAborted();
       return ask(core);
     };
@@ -50,7 +50,7 @@ export function makeVersionCalls(
         const prepared = await answer((core) => {
           const update = core.prepareRestore(board, id, keptAs);
           // The page makes the edit, which leaves out what the board has already.
-          if (update) core.applyDifference(board, new Uint8Array(EMPTY_UPDATE_BYTES));
+          if (update) openBoard(board).relyOnContent();
           return update;
         });
         // The page would give the next host the edit, but not the attachments that have come back.
@@ -64,7 +64,7 @@ export function makeVersionCalls(
         await answer((core) => {
           if (once.hasRun) return true;
           const update = core.prepareRestore(board, id);
-          if (update) once(() => core.applyDifference(board, update));
+          if (update) once((core) => core.applyDifference(board, update));
           return update;
         });
         await openBoard(board).store(undefined);

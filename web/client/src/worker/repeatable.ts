@@ -1,0 +1,50 @@
+// A call may come again after a change of host. So it gets the whole core only from `once`, and otherwise this part.
+
+import type { Core } from './core.js';
+import type { Driver } from './driver.js';
+
+/** These only read, do the same when repeated, or work on a draft, which ends with its host. */
+export type Repeatable = Pick<
+  Core,
+  | 'abandonAttachment'
+  | 'attachment'
+  | 'beginAttachment'
+  | 'boardsWithWork'
+  | 'checkpoint'
+  | 'devices'
+  | 'diagnose'
+  | 'dismissChange'
+  | 'extendAttachment'
+  | 'forgetRecoveryKey'
+  | 'hasUnsaved'
+  | 'inviteSecret'
+  | 'invites'
+  | 'isAccountSettled'
+  | 'isVersionSaved'
+  | 'knowsRecoveryKey'
+  | 'members'
+  | 'mendDocument'
+  | 'nextRecoveryKey'
+  | 'offerToken'
+  | 'openVersion'
+  | 'prepareRestore'
+  | 'readAttachment'
+  | 'recovery'
+  | 'resumeRecovery'
+  | 'revokedWith'
+  | 'savedShare'
+  | 'standing'
+  | 'stopReading'
+  | 'subdocumentsWithWork'
+  | 'version'
+  | 'versions'
+>;
+
+export interface CallDriver extends Pick<
+  Driver,
+  'disk' | 'durable' | 'durableOrFull' | 'outcome' | 'requestTurn'
+> {
+  readonly core: Repeatable;
+  act<T>(call: (core: Repeatable) => T): T;
+  until<T>(ask: (core: Repeatable) => T | undefined): Promise<T>;
+}
