@@ -106,7 +106,10 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The same for all but its edits.
     pub fn have_uploads_ended(&self, wait: &mut WorkSoFar) -> bool {
         let id = wait.board;
-        let is_unsaved = |topic: &Topic| self.outbox.upload(*topic) != Upload::Ended;
+        // A version's draft outlasts its upload, until the edit that lists it is made.
+        let is_draft =
+            |topic| self.core.context.rows.get_bytes(&Table::VersionDraft.of_topic(topic)).is_some();
+        let is_unsaved = |topic: &Topic| self.outbox.upload(*topic) != Upload::Ended || is_draft(*topic);
         if let Stage::Start = wait.stage {
             wait.stage =
                 Stage::Streams(self.drafts.topics().filter(|topic| topic.board() == Some(id)).collect());
