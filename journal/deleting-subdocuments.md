@@ -26,3 +26,8 @@ A `guid` may also have several references at once. So a deletion looks just like
 
 Only the app knows that a deletion is final. It can delete the content first, as the manual says.
 `a subdocument that is deleted in one board is whole where another board has it` guards against the first option.
+
+## Withholding in place of deleting
+
+A sharer could [present](presenting-snapshots.md) an empty snapshot of a subdocument whose reference is gone, which destroys nothing. But after an Undo, a paste or an offline move, the newcomer would see an empty page where others see text, and be told that it is synced.
+Its own folds would then lack that text too. That trades a leak for a wrong answer, so it was not built.

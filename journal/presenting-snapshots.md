@@ -48,7 +48,7 @@ A space of 80 boards with an absent writer took over 15 s when four boards were 
 ## Costs
 
 - Every add and link needs a majority before it is signed, and costs a round of witnesses and a question for the group's boards. An admin downloads each board that it has never opened.
-- A board whose fold cannot succeed, or whose group has no room for a snapshot, cannot be shared while it has deleted content.
+- A board whose fold cannot succeed cannot be shared while it has deleted content.
 - A board is not trimmed while its only earlier second writer stays away, although newcomers write, until its group is full. Making that writer a viewer ends it.
 - A newcomer trusts its inviter for the board's past. One with release 0.6 reads nothing until the snapshot is confirmed.
 
@@ -56,4 +56,4 @@ A space of 80 boards with an absent writer took over 15 s when four boards were 
 
 - Seeds 27 and 120 stalled an add for a minute, since a liar's stories kept each fold from ending. A board with such stories keeps the old limit of 10 s. Its liar could hand out the records anyway.
 - Until the feature is on, nothing is presented: a relay that went back to release 0.6 would find no room in its row for the confirmation. An absent writer then still leaks, and the seeds excuse that alone.
-- A removal never waits. An add or a link that it would overtake is refused if the device knows of deleted content, and is signed at once if it knows of none.
+- A removal never waits. An add or a link that it would overtake is refused, unless the removal takes it back and the device knows of no deleted content. That newcomer is a member for a moment. No script shows a leak in it.

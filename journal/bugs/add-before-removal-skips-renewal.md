@@ -7,3 +7,6 @@ A model tester deleted a text, added a guest, and at once removed another member
 **Fix.** An add goes on waiting while another user is removed, and that removal goes first. The user's own removal follows its earlier changes anyway, so it ends no wait.
 The removal of the device that has yet to sign still ends it. The tests are `a_guest_who_takes_a_members_place_gets_the_board_as_it_stands`
 and `an_admin_that_hands_its_board_over_and_leaves_gives_it_as_it_stands`.
+
+**Later.** An add that had to go ahead of a removal was signed at once if its device knew of no deletion, although it might not have read one. It is now refused, unless that removal takes it back.
+The test is `an_add_that_its_admins_leave_overtakes_gives_away_no_unread_deletion`.

@@ -2,16 +2,32 @@
 
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use rand::RngExt;
+use tessellate_wire::Rng;
 
 use crate::blob::MAX_BLOB_BYTES;
 
 /// Content expands to at most this many times its size, so a group's quota also bounds its members' memory.
 const MAX_RATIO: usize = 16;
+/// A blurred size has up to this part added, or this many bytes if that is more.
+const BLUR_PART: usize = 32;
+const LEAST_BLUR_BYTES: usize = 256;
 
 /// Pads what would expand by more than readers allow.
 pub(crate) fn compress(content: &[u8], level: u8) -> Vec<u8> {
     let mut compressed = compress_to_vec(content, level);
     compressed.resize(compressed.len().max(content.len().div_ceil(MAX_RATIO)), 0);
+    compressed
+}
+
+/// Pads by chance what holds several authors' text, since its size shows how much of that is alike.
+pub(crate) fn blur_size(mut compressed: Vec<u8>, level: u8, rng: &mut Rng) -> Vec<u8> {
+    if level == 0 {
+        return compressed;
+    }
+    let room = MAX_BLOB_BYTES.saturating_sub(compressed.len());
+    let most = (compressed.len() / BLUR_PART).max(LEAST_BLUR_BYTES).min(room);
+    compressed.resize(compressed.len() + rng.random_range(0..=most), 0);
     compressed
 }
 
@@ -31,6 +47,30 @@ mod tests {
             let content = vec![7; bytes];
             assert_eq!(expand(&compress(&content, level)), Some(content));
         }
+    }
+
+    /// In how many of 200 trials a right guess beside a secret is the smaller, by the least of so many sizes.
+    fn right_guesses_told(sizes: usize) -> usize {
+        let rng = &mut <Rng as rand::SeedableRng>::seed_from_u64(1);
+        let mut least = |guess: &str| {
+            let content = format!("the code is 73914628, and the code is {guess}");
+            let compressed = compress(content.as_bytes(), 2);
+            assert_eq!(expand(&blur_size(compressed.clone(), 2, rng)), Some(content.into_bytes()));
+            (0..sizes).map(|_| blur_size(compressed.clone(), 2, rng).len()).min()
+        };
+        (0..200).filter(|_| least("73914628") < least("50285137")).count()
+    }
+
+    #[test]
+    fn one_size_does_not_tell_a_right_guess() {
+        assert!(right_guesses_told(1) < 130);
+    }
+
+    /// A known issue: padding only makes a guess cost more snapshots.
+    #[test]
+    #[should_panic(expected = "sizes tell")]
+    fn nor_do_a_few_hundred_sizes() {
+        assert!(right_guesses_told(300) < 130, "sizes tell");
     }
 
     #[test]

@@ -180,8 +180,8 @@ pub enum Request {
 pub struct Freeing {
     /// Of these records and all that wait behind them.
     pub backlog_bytes: u64,
-    /// Otherwise they only delete content.
-    pub removes_attachment: bool,
+    /// They remove an attachment, or an add or a link waits for them. Otherwise they can wait for the last snapshot.
+    pub is_urgent: bool,
 }
 
 /// What a reader would ask for next, once it had the heads.

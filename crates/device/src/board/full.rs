@@ -173,7 +173,7 @@ impl<D: Document> Full<D> {
             }
             // Its downloads would go ahead of the page that it needs.
             if witnesses.is_synced && !feed.is_behind() {
-                self.renewing.advance(core, &self.content, &mut self.snapshotting);
+                self.renewing.advance(core, &mut self.content, &mut self.snapshotting);
             }
             self.snapshotting.advance(core, outbox, &mut self.content, feed, witnesses);
         } else {

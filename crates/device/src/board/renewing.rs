@@ -6,9 +6,9 @@ use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
 use super::coverage::{Places, Stage};
-use super::snapshot::{Stance, can_present, is_admin};
+use super::snapshot::{Stance, can_present};
 use super::snapshotting::Snapshotting;
-use super::timers::{CONFIRMED_WITHIN, SOON};
+use super::timers::{CONFIRMED_WITHIN, HASTE_FOR_LINKS, SOON};
 use crate::agenda::doubled;
 use crate::context::{Context, Core};
 use crate::membership::Host;
@@ -25,6 +25,10 @@ pub(super) struct Renewing {
     pub retry_at: Time,
     /// When the last proposal was read, or the wait for an earlier one began.
     proposed_at: Option<Time>,
+    /// The epoch in which the group's links were last looked at.
+    links_seen_in: Option<u64>,
+    /// The own deletion that the next renewal for a link must have.
+    awaited: Option<EditId>,
     share: Option<Share>,
 }
 
@@ -49,16 +53,29 @@ impl Renewing {
     pub fn advance<S: Store, D>(
         &mut self,
         core: &mut Core<S>,
-        content: &Content<D>,
+        content: &mut Content<D>,
         snapshotting: &mut Snapshotting,
     ) {
-        let context = &mut core.context;
-        if !snapshotting.is_busy() && self.is_due(context, content) {
-            self.retry_at = context.now() + context.config.renews_after;
-            // Anyone with a link may join at any moment.
-            let is_shared =
-                can_present(context) && !core.membership.invites(context, content.board.group).is_empty();
-            snapshotting.renew(is_shared && is_admin(core, content.board, core.id));
+        let epoch = core.epoch(content.board.group);
+        let is_due = |this: &Self, core: &mut Core<S>, content: &Content<D>| {
+            !snapshotting.is_busy() && this.share.is_none() && this.is_due(&mut core.context, content)
+        };
+        if content.residue.is_empty() || self.links_seen_in == epoch && !is_due(self, core, content) {
+            return;
+        }
+        let has_link = !core.membership.invites(&mut core.context, content.board.group).is_empty();
+        content.residue.set_has_link(&mut core.context, has_link);
+        self.links_seen_in = epoch;
+        // The snapshot would lack the deletion that has prompted it. Later ones do not put it off.
+        self.awaited = self
+            .awaited
+            .or(content.residue.unechoed)
+            .filter(|_| has_link && content.residue.unechoed.is_some());
+        if is_due(self, core, content) && self.awaited.is_none_or(|edit| content.echoes.has_come_back(edit)) {
+            let haste = if has_link { HASTE_FOR_LINKS as u32 } else { 1 };
+            (self.retry_at, self.awaited) =
+                (core.context.now() + core.context.config.renews_after / haste, None);
+            snapshotting.renew(has_link);
         }
     }
 

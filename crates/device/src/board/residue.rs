@@ -15,7 +15,7 @@ use tessellate_wire::{BlobId, BoardId, Hash, Topic};
 use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
 use super::snapshot::{Stance, is_admin, parse_notice};
-use super::timers::{LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
+use super::timers::{HASTE_FOR_LINKS, LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
 use crate::context::{Context, Core};
 use crate::document::outline;
 use crate::membership::{Authority, Role};
@@ -23,7 +23,7 @@ use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor, Place, WITH_ONE_HONEST};
 use crate::reading::holdings::Question;
 use crate::reading::witnesses::Witnesses;
-use crate::rows::Table;
+use crate::rows::{Table, or_default};
 use crate::sealing::{edits_of, parse_authored};
 use crate::{EditId, Store};
 
@@ -44,6 +44,12 @@ struct Schedule {
     proposal: Option<BlobId>,
     /// One that covers all of the residue, so that only its confirmation is missing.
     covering: Option<BlobId>,
+    /// The group has an open link, by which anyone may join at any moment.
+    #[serde(deserialize_with = "or_default")]
+    has_link: bool,
+    /// The date of the last snapshot's notice.
+    #[serde(deserialize_with = "or_default")]
+    renewed_s: u64,
 }
 
 pub(super) struct Residue {
@@ -78,9 +84,13 @@ impl Schedule {
         let budgeted = (self.snapshot_bytes / RENEWAL_BYTES_PER_S).min(LONGEST_RENEWAL_WAIT.as_secs());
         let wait = budgeted.max(least.as_secs()).saturating_mul(1 << self.unconfirmed.min(MOST_DOUBLINGS));
         let share = if self.is_own { 256 } else { 512 } + u64::from(self.offset);
-        self.since_s
-            .filter(|_| self.covering.is_none())
-            .map(|since| since.saturating_add(wait.saturating_mul(share) / 256))
+        let (since, wait) =
+            (self.since_s.filter(|_| self.covering.is_none())?, wait.saturating_mul(share) / 256);
+        Some(match (self.has_link, self.is_own) {
+            (false, _) => since.saturating_add(wait),
+            (true, false) => since.saturating_add(wait / HASTE_FOR_LINKS),
+            (true, true) => since.max(self.renewed_s.saturating_add(wait / HASTE_FOR_LINKS)),
+        })
     }
 
     fn store<S: Store>(&self, context: &mut Context<S>, board: BoardId) {
@@ -197,6 +207,10 @@ impl Residue {
             .is_some_and(|due_s| has_come(context, self.board, due_s))
     }
 
+    pub fn set_has_link<S: Store>(&mut self, context: &mut Context<S>, has_link: bool) {
+        self.reschedule(context, |schedule, _| schedule.has_link = has_link);
+    }
+
     pub fn add_own<S: Store>(&mut self, context: &mut Context<S>, edit: EditId) {
         self.unechoed = Some(edit);
         self.reschedule(context, |schedule, context| schedule.add(context, true));
@@ -310,10 +324,11 @@ impl Residue {
         }
         self.reschedule(context, |schedule, _| {
             (schedule.snapshot_bytes, schedule.since_s) = (notice.bytes, schedule.since_s.map(|_| date));
+            schedule.renewed_s = date;
             (schedule.unconfirmed, schedule.proposal) = match stance {
-                Stance::Proposes | Stance::Presents => {
-                    (schedule.unconfirmed.saturating_add(1), Some(notice.blob))
-                }
+                Stance::Proposes => (schedule.unconfirmed.saturating_add(1), Some(notice.blob)),
+                // Each frees the last, so these do not pile up.
+                Stance::Presents => (0, Some(notice.blob)),
                 Stance::Confirms => (0, schedule.proposal),
             };
         });

@@ -20,7 +20,7 @@ use super::residue::all_writers_sign;
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, can_present, is_admin, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
-use crate::compression::compress;
+use crate::compression::{blur_size, compress};
 use crate::context::Core;
 use crate::outbox::Outbox;
 use crate::reading::cursor::Place;
@@ -361,6 +361,11 @@ impl Snapshotting {
             (Outcome::Computed { snapshot, awaits, inputs }, _) => {
                 let (size, bytes) =
                     (size_of(&snapshot), snapshot.encode(core.context.config.compression_level));
+                let bytes = Bytes::from(blur_size(
+                    bytes.into(),
+                    core.context.config.compression_level,
+                    &mut core.context.rng,
+                ));
                 if size.max(bytes.len()) <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
                     let tally = Tally::of(&snapshot.streams);
                     let (releases, holds) = snapshot.releases_and_holds();

@@ -45,6 +45,8 @@ pub const BASE_LIFE: Duration = Duration::from_secs(50);
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 /// Renewals of a board take no more than this on average, by the size of its snapshot. See `journal/renewing-snapshots.md`.
 pub const RENEWAL_BYTES_PER_S: u64 = 64;
+/// While a link is open, renewals may take so many times as much, and follow each other so many times as quickly.
+pub const HASTE_FOR_LINKS: u64 = 60;
 /// However large the board. Writers wait up to three times this, so what is removed is trimmed within a day.
 pub const LONGEST_RENEWAL_WAIT: Duration = Duration::from_secs(6 * 3600);
 /// The device has known of records that it lacks for this long: the board is no longer called synced.

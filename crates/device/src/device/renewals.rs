@@ -64,7 +64,7 @@ impl<S: Store> Context<S> {
     }
 
     /// Whether an add or a link waits for the board.
-    pub(super) fn is_sharing(&self, board: BoardId) -> bool {
+    pub(crate) fn is_sharing(&self, board: BoardId) -> bool {
         self.sharing.get(&board).is_some_and(|sharing| sharing.done < sharing.asked)
     }
 }
@@ -125,6 +125,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let due_s: Option<u64> = context.rows.get(&Table::Renewals.of_board(id));
             due_s.is_some_and(|due_s| due_s <= context.calendar.best_guess())
                 && self.core.standing(id.group) == Standing::Writer
+                && !self.outbox.has_edits_behind_quota(id)
                 && match self.boards.get(&id) {
                     Some(board) => board.may_begin_renewal(now),
                     None => self.renewal_retries.get(&id).is_none_or(|at| *at <= now),

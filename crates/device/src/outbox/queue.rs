@@ -518,7 +518,7 @@ impl Queue {
         if !buffer.is_empty() {
             let (records, resend) = (Records(std::mem::take(buffer).into()), self.starts_pass);
             (self.starts_pass, self.submissions) = (false, self.submissions + 1);
-            let frees = if resend { self.freeing_if_refused() } else { self.frees };
+            let frees = if resend { self.freeing_if_refused(context) } else { self.frees };
             self.frees = frees.and_then(|frees| {
                 Some(Freeing {
                     backlog_bytes: frees.backlog_bytes.checked_sub(records.0.len() as u64)?,

@@ -10,7 +10,7 @@ use super::condensing::bytes_of;
 use super::queue::Queue;
 use super::{Cargo, Outbox};
 use crate::Store;
-use crate::context::Core;
+use crate::context::{Context, Core};
 use crate::document::outline;
 use crate::membership::Host;
 
@@ -29,16 +29,17 @@ pub(super) struct Room {
 
 impl Queue {
     /// What a new pass tells the relay.
-    pub fn freeing_if_refused(&self) -> Option<Freeing> {
-        self.room.refused.and_then(|_| self.freeing())
+    pub fn freeing_if_refused<S: Store>(&self, context: &Context<S>) -> Option<Freeing> {
+        self.room.refused.and_then(|_| self.freeing(context))
     }
 
-    fn freeing(&self) -> Option<Freeing> {
+    fn freeing<S: Store>(&self, context: &Context<S>) -> Option<Freeing> {
         let backlog = || self.entries.iter().filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo);
         let removes_attachment = backlog().any(|cargo| removal_in(cargo).is_some());
         (removes_attachment || backlog().any(deletes)).then(|| Freeing {
             backlog_bytes: backlog().map(bytes_of).sum::<usize>() as u64,
-            removes_attachment,
+            is_urgent: removes_attachment
+                || self.topic.board().is_some_and(|board| context.is_sharing(board)),
         })
     }
 }
@@ -57,7 +58,7 @@ impl Outbox {
             return false;
         }
         let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));
-        let frees = queue.freeing().map(|frees| Freeing { backlog_bytes: 0, ..frees });
+        let frees = queue.freeing(&core.context).map(|frees| Freeing { backlog_bytes: 0, ..frees });
         let earlier = queue.room.refused.replace((relay, frees));
         queue.room.awaits_board = true;
         core.context.agenda.touch(edits);

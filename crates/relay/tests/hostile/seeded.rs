@@ -268,8 +268,7 @@ impl Attacker {
             }
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },
             6 => {
-                let frees =
-                    Freeing { backlog_bytes: nonce % 2 * self.number(), removes_attachment: nonce % 3 > 0 };
+                let frees = Freeing { backlog_bytes: nonce % 2 * self.number(), is_urgent: nonce % 3 > 0 };
                 let records = self.records(topic).into_iter().collect();
                 Request::Submit { topic, records, resend: true, frees: Some(frees) }
             }

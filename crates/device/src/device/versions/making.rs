@@ -11,7 +11,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Device, VersionError};
 use crate::blob::{self, MAX_BLOB_BYTES};
 use crate::board::{Board, BoardCopy};
-use crate::compression::compress;
+use crate::compression::{blur_size, compress};
 use crate::context::{Context, Errand, Standing};
 use crate::device::boards::check_size;
 use crate::document::{Catalogue, Entry};
@@ -173,6 +173,8 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
         let content = compress(&content, self.core.context.config.compression_level);
+        let content =
+            blur_size(content, self.core.context.config.compression_level, &mut self.core.context.rng);
         let version = VersionId::generate(&mut self.core.context.rng);
         let entry = Entry {
             is_uploaded: false,

@@ -80,7 +80,9 @@ impl Group {
                 let is_overtaken = later()
                     .any(|goal| wish.goal.must_precede(goal, context.account.identity()))
                     || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
-                let would_leak = is_overtaken && context.host.knows_of_residue(self.id());
+                // The device may have yet to read a deletion. Only a removal that undoes the share can make up for that.
+                let is_undone = later().any(|goal| wish.goal.is_undone_by(goal, own_user));
+                let would_leak = is_overtaken && (!is_undone || context.host.knows_of_residue(self.id()));
                 overtaken.extend(would_leak.then_some(*id));
                 !is_overtaken || would_leak
             };
@@ -306,17 +308,24 @@ impl Goal {
     /// Whether an add or a link cannot go on waiting for its snapshot, since this later removal would otherwise overtake it
     /// and change its outcome.
     fn must_precede(&self, removal: &Goal, own: &Identity) -> bool {
+        let ends_this_device = match removal {
+            Goal::Act(Action::Revoke(revocation)) => revocation.disowns(&own.credential),
+            Goal::Act(Action::RemoveDevice(device)) => *device == own.device(),
+            _ => false,
+        };
+        ends_this_device || self.is_undone_by(removal, own.user())
+    }
+
+    /// Whether this later removal takes back an add or a link.
+    fn is_undone_by(&self, removal: &Goal, own_user: UserId) -> bool {
         match (self, removal) {
             (_, Goal::Act(Action::Delete)) => true,
             (Goal::Add { user, .. }, Goal::Act(Action::RemoveUserKeepingLinks(removed))) => user == removed,
             _ if !removal.is_removal() => false,
-            // This device could not sign it afterwards.
-            (_, Goal::Act(Action::Revoke(revocation))) if revocation.disowns(&own.credential) => true,
-            (_, Goal::Act(Action::RemoveDevice(device))) if *device == own.device() => true,
-            (Goal::Add { .. }, _) => self.lane(own.user()) == removal.lane(own.user()),
+            (Goal::Add { .. }, _) => self.lane(own_user) == removal.lane(own_user),
             // A removal ends earlier links, but the use of a link code does not.
             (_, Goal::Act(Action::Revoke(revocation))) => !revocation.is_of_code(),
-            _ => removal.lane(own.user()) != Some(Lane::Everything),
+            _ => removal.lane(own_user) != Some(Lane::Everything),
         }
     }
 

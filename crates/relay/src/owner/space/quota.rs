@@ -77,13 +77,15 @@ impl<S: Store> Shared<S> {
                 true
             }
             Purpose::Edits { frees: None, .. } => false,
-            Purpose::Edits { frees: Some(Freeing { backlog_bytes, removes_attachment }), .. } => {
+            Purpose::Edits { frees: Some(Freeing { backlog_bytes, is_urgent }), .. } => {
                 self.can_settle(group)
-                    && self.leaves_room(group, backlog_bytes, EIGHTHS_FOR_FREEING)
-                    && (removes_attachment || !self.awaits_snapshot(board, device)?)
+                    && self.leaves_room(group, backlog_bytes, self.eighths(EIGHTHS_FOR_FREEING))
+                    && (is_urgent || !self.awaits_snapshot(board, device)?)
             }
             Purpose::Snapshot { bytes_to_come } => {
-                self.leaves_room(group, bytes_to_come, EIGHTHS_FOR_SNAPSHOTS)
+                // A share needs one, however far an operator has lowered the quota.
+                let for_own_size = self.usage_when_full(group).saturating_mul(2);
+                self.leaves_room(group, bytes_to_come, self.eighths(EIGHTHS_FOR_SNAPSHOTS).max(for_own_size))
             }
         })
     }
@@ -94,8 +96,8 @@ impl<S: Store> Shared<S> {
 
     /// A snapshot or backlog may take two thirds of what is left. So one that could never fit takes nothing, and
     /// there is room for the small ones by which its author takes it back.
-    fn leaves_room(&mut self, group: GroupId, bytes: u64, eighths: u64) -> bool {
-        let most = self.usage_when_full(group).saturating_add(self.eighths(eighths));
+    fn leaves_room(&mut self, group: GroupId, bytes: u64, room: u64) -> bool {
+        let most = self.usage_when_full(group).saturating_add(room);
         most.checked_sub(self.group_usage(group)).is_some_and(|left| bytes <= left / 3 * 2)
     }
 

@@ -220,18 +220,66 @@ fn a_link_that_a_removal_overtakes_is_refused_while_the_board_has_deleted_text()
     assert!(world.await_outcome(ann, change).is_err());
 }
 
-#[test]
-#[should_panic(expected = "the guest reads deleted text")]
-fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
+/// Ann deletes so many times while a link is open, and a guest uses it this long after the last.
+fn use_link_after_deletions(count: usize, pause: Duration, has_absent_writer: bool) {
     let mut world = world(11);
     let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    if has_absent_writer {
+        let bob = add_member(&mut world, ann, group, 1, Role::Editor);
+        world.kill(bob);
+    }
     let (link, change) = ask_for_link(&mut world, ann, group);
     world.await_outcome(ann, change).unwrap();
-    type_and_delete(&mut world, ann, group);
-    world.run_for(MINUTE);
+    for _ in 0..count {
+        type_and_delete(&mut world, ann, group);
+        world.run_for(pause);
+    }
+    world.kill(ann);
     world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
     world.open(guest, group);
     assert!(!has_read_secret(&mut world, guest, group), "the guest reads deleted text");
+}
+
+#[test]
+fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
+    for has_absent_writer in [false, true] {
+        use_link_after_deletions(1, ms(2_000), has_absent_writer);
+        use_link_after_deletions(6, ms(25_000), has_absent_writer);
+    }
+}
+
+/// A known issue: the deletion is saved, and nobody is left to renew the snapshot.
+#[test]
+#[should_panic(expected = "the guest reads deleted text")]
+fn so_does_a_link_whose_deleter_has_gone_at_once() {
+    use_link_after_deletions(1, ms(150), false);
+}
+
+#[test]
+fn an_add_that_its_admins_leave_overtakes_gives_away_no_unread_deletion() {
+    let mut world = world(14);
+    let (([bob, cat], group), [guest]) = (team(&mut world), world.add_users());
+    let ann = add_member(&mut world, bob, group, 2, Role::Admin);
+    world.close(ann, group);
+    type_and_delete(&mut world, bob, group);
+    world.run_for(ms(2_000));
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.change(ann, group, Change::Leave);
+    world.change(ann, group, Change::Remove { user: world.user(cat) });
+    assert!(world.await_outcome(ann, add).is_err(), "the guest is let in without a renewal");
+}
+
+#[test]
+fn an_add_and_a_later_leave_go_on_in_a_group_that_is_full() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    let is_full = (0..70).any(|round| {
+        let edit = world.set(ann, group, "draft", &format!("{round} {}", "x".repeat(15_000)));
+        !world.run_within(MINUTE, |world| world.is_saved(edit))
+    });
+    assert!(is_full);
+    let_in(&mut world, ann, group, Role::Admin);
+    world.commit(ann, group, Change::Leave);
 }
 
 #[test]
@@ -309,4 +357,16 @@ fn a_writer_whose_colleagues_never_connect_goes_on_saving() {
     let mut world = crate::space::with_quota(500_000);
     let ([ann, _], group) = with_absent_writer(&mut world);
     outwrite_the_quota(&mut world, ann, group);
+}
+
+#[test]
+fn a_board_is_shared_after_the_quota_is_lowered_to_a_tenth_of_its_size() {
+    let mut world = crate::space::with_quota(10_000_000);
+    let ([ann], group) = team(&mut world);
+    (0..40).for_each(|key| _ = world.set(ann, group, &key.to_string(), &"x".repeat(15_000)));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(5_000));
+    world.limits.group_stored_bytes = 60_000;
+    (0..5).for_each(|seat| world.restart(relay(seat)));
+    let_in(&mut world, ann, group, Role::Viewer);
 }

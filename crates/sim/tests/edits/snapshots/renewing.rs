@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, NamesBoard, Setup, World, ms, nth_board, relay};
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
@@ -727,6 +727,80 @@ fn nor_do_relays_that_know_of_no_gap_after_an_add_or_a_link_on_any_board() {
         await_key(&mut world, guest, board, "note");
         assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it in the end");
     }
+}
+
+/// A known issue: an add names the snapshots of 32 boards, and a relay cannot tell that it has the others'.
+#[test]
+#[should_panic(expected = "a board waits for a majority")]
+fn a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space() {
+    let mut world = world(1);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let boards = Vec::from_iter((1..35).map(|number| nth_board(group, number)));
+    boards.iter().for_each(|board| world.open(ann, *board));
+    for value in [SECRET, "for everyone"] {
+        boards.iter().for_each(|board| _ = world.set(ann, *board, "note", value));
+        world.run_for(ms(15_000));
+    }
+    crate::move_to(&mut world, guest, relay(4));
+    crate::pin(&mut world, guest, relay(4));
+    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    (0..4).for_each(|other| world.cut(relay(4), relay(other)));
+    world.run_for(ms(5_000));
+    boards.iter().for_each(|board| world.open(guest, *board));
+    world.run_for(ms(10_000));
+    let read = boards.iter().filter(|board| world.board(guest, **board).contains_key("note")).count();
+    assert!(read >= 32, "only {read} are read");
+    assert_eq!(read, boards.len(), "a board waits for a majority");
+}
+
+/// A known issue: the list of versions is part of the board.
+#[test]
+#[should_panic(expected = "the guest has the name")]
+fn a_guest_gets_no_name_of_an_earlier_version() {
+    let mut world = world(1);
+    let (([ann], group), guest) = (team(&mut world), world.add_users());
+    type_and_delete(&mut world, ann, group);
+    crate::versions::answer(&mut world, ann, |core| core.save_version(group.into(), "before the layoffs"))
+        .unwrap();
+    world.run_for(ms(3_000));
+    let (guest, _) = add(&mut world, ann, group, guest, Role::Viewer);
+    assert!(!has_read_secret(&mut world, guest, group));
+    assert!(!world.has_ever_stored(guest, "before the layoffs"), "the guest has the name");
+}
+
+/// A known issue: a title is sealed in its change, under a key that later members get.
+#[test]
+#[should_panic(expected = "the guest is sent the old title")]
+fn a_guest_that_asks_for_earlier_changes_gets_no_old_title() {
+    let mut world = world(1);
+    let (([ann], group), guest) = (team(&mut world), world.add_users());
+    let (topic, old) = (Topic::Intents(group), OnceCell::new());
+    let sent = meter(&mut world, move |packet| match (&packet.message, crate::request_from(packet, ann)) {
+        (_, Some(Request::Submit { topic: to, records, .. })) if *to == topic => {
+            old.get_or_init(|| records.iter().next().unwrap().to_vec());
+            0
+        }
+        (Message::ToDevice(ToDevice::Page { runs, .. }), _) if packet.to == guest[0].into() => {
+            let records = runs.iter().flat_map(|run| run.records.iter());
+            records.filter(|record| old.get().is_some_and(|old| old == record)).count()
+        }
+        _ => 0,
+    });
+    for title in [SECRET, "for everyone"] {
+        world.commit(ann, group, Change::SetTitle { title: title.into() });
+    }
+    let (guest, _) = add(&mut world, ann, group, guest, Role::Viewer);
+    world.run_for(ms(3_000));
+    let to = world.federation().owner(crate::relay_of(&world, guest).unwrap(), group.shard()).into();
+    let fetch = Request::Fetch { topic, cursor: Heads::new(), max_bytes: 1 << 16 };
+    world.inject(tessellate_sim::Packet {
+        from: guest.into(),
+        to,
+        message: Message::ToRelay(ToRelay::Request(fetch)),
+    });
+    world.run_for(ms(3_000));
+    assert_eq!(sent.get(), 0, "the guest is sent the old title");
 }
 
 /// Relay 4 is left alone with Ann and a guest who has just joined.

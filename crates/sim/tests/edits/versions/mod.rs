@@ -19,7 +19,7 @@ use tessellate_wire::{BlobId, GroupId, Topic};
 
 /// Repeats a call until it answers or fails.
 #[track_caller]
-fn answer<T>(
+pub fn answer<T>(
     world: &mut World,
     device: Dev,
     call: impl Fn(&mut SimDevice) -> Result<Option<T>, Error>,
