@@ -1,6 +1,4 @@
-# A call for a made-up attachment never ends
-
-This bug is open, and needs a new feature.
+# A call for a made-up attachment never ended
 
 **Found by** a model that reviewed the rows of "What cannot hold". The row said that a real id looks the same, which is true only of today's ids.
 
@@ -12,10 +10,14 @@ This bug is open, and needs a new feature.
 |---|---|
 | An id with its author's signature | Apps store ids, so that is a new format, and old ids would still have to be waited for. |
 | A record on the board that announces each attachment | It is a new kind of record. Release 0.4 wrote none, and an app may pass an id on by other means before its board has synced. |
+| A check digit | It could be enforced only in a group that no earlier release has written to, which a roster does not record. |
+| Failing whenever relays lack it for a while | A true attachment can wait long behind another, or for room, and the manual of 0.6 says that the call waits. |
 
-A writer that makes a true id and never uploads it would still be waited for. That part [cannot hold](../../docs/guarantees.md#what-cannot-hold).
+**Fix.** We first thought that no fix was possible, since any id may be on a device that is offline. But "not yet" needs no proof of "never", and 0.6 already notes each attachment on its board, for versions.
+After 30 s without a chunk the device asks witnesses. The call fails with `unavailable` if they sign that they lack it, and the synced board has no note of it and nowhere holds its id, as digits or bytes. The download ends a second later, and the next call starts afresh.
 
-**Test.** `an_id_that_nobody_has_made_is_no_attachment` in `crates/sim/tests/edits/swapped_blobs.rs` is expected to fail.
+An id that the board names is still waited for, even a wrong one. That part [cannot hold](../../docs/guarantees.md#what-cannot-hold). So is any id while the board is closed or not synced.
 
-**Why no fix reaches today's groups.** Any 32 bytes may be the id of an attachment on a member's device that is offline. Relays and the asking device hold the same in both cases, so a call that ends would deny some true attachments.
-A check digit would catch mistyped ids, and needs no new format if the author tries salts until the hash has it. But it could be enforced only in a group that no earlier release has ever written to, which a roster does not record. That is not built.
+**Tests.** `an_id_that_nobody_has_made_is_no_attachment` and the three after it, in `crates/sim/tests/edits/swapped_blobs.rs`.
+
+**Cost.** One round of witnesses and at most one search of the board, for an attachment that is 30 s late. An app that gets an id by another way, from an author who is offline, must now try again.

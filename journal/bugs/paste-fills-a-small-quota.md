@@ -1,6 +1,6 @@
-# Under a small quota, a paste that does not fit keeps out every edit
+# Under a small quota, a paste that does not fit kept out every edit
 
-This is open, and `so_does_one_under_a_small_quota` shows it.
+[A reserve](#the-fix) has fixed this. The attempts before it come first.
 
 Full fragments may take a group a sixteenth past its quota, and other edits an eighth. Under a quota of 400 kB a paste takes it 280 kB past, where the eighth is 50 kB. We found three causes, and [a patch](paste-fills-a-small-quota.patch) removes them.
 
@@ -23,6 +23,15 @@ Finer steps for blobs too broke two scripts, which put attachments past the quot
 | Try | Outcome |
 |---|---|
 | The patch, with every record of over 8 KiB taken for a fragment | The paste still took all room. |
-| [A reserve](paste-fills-a-small-quota-reserve.patch) of a sixteenth for small edits, which counts what those have drawn and not what the group holds | The script passed under all four quotas, since no miscount matters to it. |
+| A reserve of a sixteenth for small edits, which counts what those have drawn and not what the group holds | The script passed under all four quotas, since no miscount matters to it. |
 
 Both failed `a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns` and `so_does_one_whose_edits_of_many_closed_boards_wait_for_room`. Those require that a group which has overshot a small quota refuses a small edit, and the reserve does not tell that group from one that a paste has filled.
+
+## The fix
+
+In both of those scripts, the small edit came from the very device that had filled the group. Such a device should not get the reserve: what it sends behind a refused edit cannot be saved, and would use up the others' room.
+So the reserve is in, and is closed to a device once one of its edits of 8 KiB or more has found no room. Both end when the group is under its quota again. The two scripts pass unchanged.
+
+**Tests.** `so_does_one_under_a_small_quota`, now under four quotas, and `so_does_a_paste_with_small_fragments`.
+
+**Cost.** While a group is full, each submission reads one more row, and writes it until the reserve is spent. Each relay keeps its own reserve, so together they may take five sixteenths, but never over 1 MiB past the eighth.

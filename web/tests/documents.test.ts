@@ -246,7 +246,7 @@ test('half of a surrogate pair in a value is the same for its author, also after
   assert.equal(own, theirs);
 });
 
-test("half of a surrogate pair in a map's key is the same for its author", { todo: true }, async () => {
+test("half of a surrogate pair in a map's key is the same for its author", async () => {
   const [own, theirs] = await (
     await alone()
   ).evaluate(async () => {
@@ -288,4 +288,43 @@ test('offline, a subdocument is loaded if the device has it, and an edit outlive
       .map((key) => map.get(key) as Y.Doc)
       .map((page) => page.isLoaded && page.getText().toJSON());
   await becomes(ada.page, pages, ['words', false]);
+});
+
+test('so is a key that members cannot tell from one that is there, whichever client set that', async () => {
+  const views = await (
+    await alone()
+  ).evaluate(async () => {
+    await provider.whenSaved();
+    const views: string[] = [];
+    for (const client of [0, 2 ** 32 - 1]) {
+      const [earlier, copy, name] = [new lib.Y.Doc(), new lib.Y.Doc(), `of ${client}`];
+      earlier.clientID = client;
+      earlier.getMap(name).set('\ufffd', 'first');
+      lib.Y.applyUpdate(provider.doc, lib.Y.encodeStateAsUpdate(earlier));
+      provider.doc.getMap(name).set('😀'.slice(0, 1), 'second');
+      await provider.whenSaved();
+      lib.Y.applyUpdate(copy, await provider.board.export());
+      views.push(...[provider.doc, copy].map((doc) => JSON.stringify(doc.getMap(name))));
+    }
+    return views;
+  });
+  assert.deepEqual(views, Array(4).fill('{"\ufffd":"second"}'));
+});
+
+test('an emoji stays whole if a disconnect falls between its halves', async () => {
+  const views = await (
+    await alone()
+  ).evaluate(async () => {
+    const [copy, text] = [new lib.Y.Doc(), provider.doc.getText('halves')];
+    provider.disconnect();
+    provider.connect();
+    text.insert(0, '😀'.slice(0, 1));
+    provider.disconnect();
+    text.insert(1, '😀'.slice(1));
+    provider.connect();
+    while (provider.saveState !== 'saved') await new Promise((resolve) => setTimeout(resolve, 20));
+    lib.Y.applyUpdate(copy, await provider.board.export());
+    return [text, copy.getText('halves')].map((text) => text.toJSON());
+  });
+  assert.deepEqual(views, ['😀', '😀']);
 });

@@ -23,7 +23,7 @@ use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::seeking::Seeking;
-use crate::timers::ABSENT_FOR;
+use crate::timers::{ABSENT_FOR, UNHEARD_OF_AFTER, UNHEARD_OF_FOR};
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -253,6 +253,21 @@ pub(crate) struct Download {
     is_denied: bool,
     /// To witnesses, since the last chunk came.
     question: Option<Question>,
+    existence: Existence,
+}
+
+/// What is known of an attachment of which no chunk has come.
+#[derive(Clone, Copy)]
+enum Existence {
+    Unknown {
+        since: Time,
+    },
+    /// The board names it, so its author is waited for.
+    Announced,
+    /// Calls fail until then. A later one starts afresh.
+    UnheardOf {
+        until: Time,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -307,6 +322,7 @@ impl Download {
             has_seen_forgery: false,
             is_denied: false,
             question: None,
+            existence: Existence::Unknown { since: context.now() },
         }
     }
 
@@ -330,7 +346,32 @@ impl Download {
         }
     }
 
+    /// Whether witnesses have signed that they lack all of the attachment, so that only the board can speak for it.
+    pub fn needs_announcement<S: Store>(&self, context: &Context<S>) -> bool {
+        self.is_in_doubt(context.now()) && self.is_denied_by_all(context)
+    }
+
+    pub fn set_announced(&mut self, is_announced: bool, now: Time) {
+        self.existence = match is_announced {
+            true => Existence::Announced,
+            false => Existence::UnheardOf { until: now + UNHEARD_OF_FOR },
+        };
+        self.question = None;
+    }
+
+    pub fn is_unheard_of(&self) -> bool {
+        self.held.is_empty() && matches!(self.existence, Existence::UnheardOf { .. })
+    }
+
+    fn is_in_doubt(&self, now: Time) -> bool {
+        self.is_attachment
+            && self.held.is_empty()
+            && matches!(self.existence, Existence::Unknown { since } if since + UNHEARD_OF_AFTER <= now)
+    }
+
     pub fn restart(&mut self) {
+        // An attachment may have been uploaded since the witnesses signed.
+        self.question.take_if(|_| self.is_attachment);
         self.feed.restart();
         if let Some(page) = self.unopened.take() {
             self.feed.cursor = Cursor::at(page.after, false);
@@ -398,6 +439,12 @@ impl Download {
         } else if self.count == Some(self.held.len() as u64) {
             mark_whole(&mut context.rows, topic, self.held.len(), self.name);
             Progress::Stored
+        } else if let Existence::UnheardOf { until } = self.existence
+            && self.held.is_empty()
+            && context.is_due(topic, until)
+        {
+            delete(&mut context.rows, topic);
+            Progress::NotFound
         } else if (self.is_overdue() || self.is_denied_by_all(context)) && !self.is_awaited() {
             let witnesses = self.witnesses_to_absence(context);
             // Otherwise the cursor may be astray. The next try need not fetch the same part again.
@@ -468,7 +515,9 @@ impl Download {
         self.is_denied = false;
         if self.failures == 0 {
             self.question = None;
-        } else if !self.is_attachment && !self.is_denied_by_all(&core.context) {
+        } else if (!self.is_attachment || self.is_in_doubt(core.context.now()))
+            && !self.is_denied_by_all(&core.context)
+        {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());

@@ -212,7 +212,7 @@ export class Courier {
 
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
   private async handOver(): Promise<void> {
-    const contents = this.hasUnconfirmed && !this.isDropped && this.encode(undefined);
+    const contents = this.hasUnconfirmed && !this.isDropped && this.encodeAsAdopted();
     if (!contents) return;
     this.hasUnsent = false;
     this.edits.noteAllSent();
@@ -307,6 +307,14 @@ export class Courier {
     if (this.hasUnsent) this.lastOwn = this.sequence;
     this.hasUnsent = false;
     this.adoptEncoding(contents.update);
+  }
+
+  /** The whole document, with any edit by which it has mended half of a pair. */
+  private encodeAsAdopted(): Contents | undefined {
+    const clock = () => Y.getState(this.doc.store, this.doc.clientID);
+    const [contents, before] = [this.encode(undefined), clock()];
+    if (contents) this.adoptEncoding(contents.update);
+    return clock() === before ? contents : this.encode(undefined);
   }
 
   private adoptEncoding(sent: Uint8Array, start?: number, origin?: unknown): void {

@@ -2,7 +2,7 @@
 
 import * as Y from 'yjs';
 
-const HALF_PAIRS = /\p{Surrogate}/gu;
+import { HALF_PAIRS, mendKey } from './half-keys.js';
 
 export class HalfPairs {
   /** The first halves that have gone into a text, by their ids. */
@@ -30,16 +30,16 @@ export class HalfPairs {
       return count > before ? copy : value;
     };
     const [structs, pairs] = [store.clients.get(clientID) ?? [], [] as [Y.ID, Y.ID, string][]];
-    for (const struct of structs.slice(Y.findIndexSS(structs, start))) {
+    const sent = structs.slice(Y.findIndexSS(structs, start));
+    for (const struct of sent) {
       if (!(struct instanceof Y.Item) || struct.deleted) continue;
-      const { content, parentSub } = struct;
-      // A key is left as it is, so that the app's next value for it follows this one.
-      count += parentSub?.match(HALF_PAIRS)?.length ?? 0;
+      const { content } = struct;
       if (content instanceof Y.ContentAny) content.arr = content.arr.map(mend);
       if (!(content instanceof Y.ContentString)) continue;
       pairs.push(...this.noteHalves(struct, content.str));
       content.str = mendText(content.str);
     }
+    count += sent.filter((struct) => struct instanceof Y.Item && mendKey(this.doc, struct, origin)).length;
     return count > pairs.filter((pair) => this.join(...pair, origin)).length;
   }
 

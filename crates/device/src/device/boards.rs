@@ -259,9 +259,10 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// The attachment, if the device has it. If not, it is fetched and
     /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
+    /// The wait ends with [`Error::UnheardOfAttachment`] if neither the open board nor the relays know the id.
     pub fn attachment(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(id, blob);
-        self.check_unreleased(id, blob)?;
+        self.check_obtainable(id, blob)?;
         if !self.downloads.contains_key(&topic) {
             let left_out = self.core.context.rows.left_out();
             let availability = blob::request(&mut self.core.context, topic);

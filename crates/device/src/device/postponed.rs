@@ -7,7 +7,6 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::random_bytes;
-use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BoardId, Hash, StreamId};
 use yrs::updates::decoder::Decode;
 use yrs::{Map, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
@@ -168,12 +167,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 .for_each(|id| _ = marks.insert(transaction, id.as_str(), true));
         });
         update.map(|update| self.apply_edit(id, update)).transpose()?;
-        // Markers wait until the edit is saved, so with one relay they would hold up later edits.
-        let can_save = self.board_status(id).is_synced
-            || self.connectivity() != Connectivity::Offline
-                && self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
-        let mut markers = made.iter().flat_map(|it| it.markers()).filter(|_| can_save);
-        markers.try_for_each(|marker| self.mark_edits(id, marker))
+        made.iter().flat_map(|it| it.markers()).try_for_each(|marker| self.mark_edits(id, marker))
     }
 
     fn open_state(&self, id: BoardId) -> Result<&BoardState, BadUpdate> {

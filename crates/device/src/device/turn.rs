@@ -269,6 +269,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.advance_check(topic);
                 self.drafts.feed(&mut self.core, &mut self.outbox, topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
+                self.look_for_announcement(id, blob);
                 let download = self.downloads.get_mut(&topic);
                 let progress = download.map(|download| download.advance(&mut self.core, id));
                 let context = &mut self.core.context;

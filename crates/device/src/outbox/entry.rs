@@ -99,7 +99,7 @@ pub(super) struct Entry {
     pub holders: RelaySet,
     /// Whether it has rows for its holders and stamp.
     pub has_holder_rows: bool,
-    /// Of a chunk that has been sent, for after a restart. Relays recognise only the same bytes.
+    /// Of a record that has been sent, for after a restart. Relays recognise only the same bytes.
     pub stamp: Option<SealStamp>,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
@@ -222,10 +222,13 @@ impl Entry {
         self.parcel.as_ref().map_or(0, |parcel| parcel.record.len())
     }
 
-    /// Relays keep a chunk whose receipts the device does not stay for, and would keep it again if sealed anew.
+    /// Relays keep a record whose receipts the device does not stay for, and would keep it again if sealed anew.
+    /// A small edit is worth the row only if its receipts cannot come.
     pub fn store_stamp<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
-        let chunk = self.parcel.as_ref().filter(|_| self.is_bulk());
-        let stamp = chunk.and_then(|parcel| stamp_of(&parcel.record));
+        let is_stranded =
+            context.link.is_alone() && self.may_be_stored() && !self.is_verbatim() && !self.has_receipts;
+        let parcel = self.parcel.as_ref().filter(|_| self.is_bulk() || is_stranded);
+        let stamp = parcel.and_then(|parcel| stamp_of(&parcel.record));
         if stamp.is_some() && stamp != self.stamp {
             self.stamp = stamp;
             self.store_holders(context, topic);

@@ -412,6 +412,7 @@ impl Outbox {
             core.context.carrier.withdraw(topic);
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
+        self.let_edits_pass_markers(&mut core.context, topic);
         let (upload_room, barrier) = (self.upload_room(topic), self.barrier(topic));
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
@@ -455,7 +456,9 @@ impl Outbox {
                 let key = key.filter(|_| hold != Hold::Everything);
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
-                    if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
+                    if (queue.has_backlog || queue.has_burst() || queue.has_split_record())
+                        && core.context.config.merge_backlog
+                    {
                         queue.merge_backlog(window);
                     }
                 }

@@ -390,7 +390,14 @@ impl Queue {
         }
     }
 
-    /// Merges runs of edits that have never been sealed. Each keeps its id, and its own row.
+    /// Whether a restart has parted edits that were sent as one record.
+    pub fn has_split_record(&self) -> bool {
+        let unsent = self.entries.range(self.sent..);
+        let mut pairs = unsent.clone().zip(unsent.skip(1));
+        pairs.any(|(one, next)| one.parcel.is_none() && one.stamp.is_some() && one.stamp == next.stamp)
+    }
+
+    /// Merges runs of edits that have never been sealed, or were sealed as one. Each keeps its id, and its own row.
     pub fn merge_backlog(&mut self, window: usize) {
         let most_bytes = window.clamp(LEAST_MERGED_BYTES, PLAINTEXT_BYTES / 2);
         let first = self
@@ -407,7 +414,8 @@ impl Queue {
                 for next in &backlog {
                     let Cargo::Edits { edits, update, blob: None } = &next.cargo else { break };
                     bytes += update.len();
-                    if edits.first.stream != merged.first.stream || bytes > most_bytes {
+                    let is_full = entry.stamp.is_none() && bytes > most_bytes;
+                    if edits.first.stream != merged.first.stream || next.stamp != entry.stamp || is_full {
                         break;
                     }
                     updates.push(update);
@@ -480,8 +488,8 @@ impl Queue {
                 let digest = parcel.digest;
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
                 clearance.awaited.insert(digest, (self.topic, entry.rows.start));
-                entry.store_stamp(&mut core.context, self.topic);
             }
+            entry.store_stamp(&mut core.context, self.topic);
             let Some(parcel) = &entry.parcel else { continue };
             self.in_flight += if entry.has_receipts { 0 } else { parcel.record.len() };
             if let (Topic::Board(board), Some(edits)) = (self.topic, entry.edits()) {

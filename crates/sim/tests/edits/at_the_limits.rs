@@ -264,19 +264,25 @@ fn a_paste_that_does_not_fit_leaves_room_for_others_keystrokes() {
     type_beside_a_paste_that_does_not_fit(8 << 20);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the paste has taken all room")]
 fn so_does_one_under_a_small_quota() {
-    type_beside_a_paste_that_does_not_fit(400_000);
+    [100_000, 400_000, 1 << 20, 3 << 20].into_iter().for_each(type_beside_a_paste_that_does_not_fit);
+}
+
+#[test]
+fn so_does_a_paste_with_small_fragments() {
+    type_beside_a_paste(100_000, 760_000);
 }
 
 fn type_beside_a_paste_that_does_not_fit(quota: u64) {
+    // Relays may take a little past the quota, which could be all of a smaller excess.
+    type_beside_a_paste(quota, quota + (quota / 2).max(1 << 20));
+}
+
+fn type_beside_a_paste(quota: u64, bytes: u64) {
     let mut world = with_quota(quota);
     let ([ann, bob], group) = team(&mut world);
-    // Relays may take a little past the quota, which could be all of a smaller excess.
-    let excess = (quota / 2).max(1 << 20);
-    let paste = world.set(bob, group, "large", &"x".repeat((quota + excess) as usize));
+    let paste = world.set(bob, group, "large", &"x".repeat(bytes as usize));
     let behind = world.set(bob, group, "behind", "1");
     assert!(!world.run_within(MINUTE, |world| world.is_saved(paste) || world.is_saved(behind)));
     let keystroke = world.set(ann, group, "key", "1");

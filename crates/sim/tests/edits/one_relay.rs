@@ -196,13 +196,57 @@ fn one_relay_charges_a_directorys_record_once() {
 }
 
 #[test]
-#[should_panic(expected = "it was stored again")]
 fn one_relay_stores_an_unsaved_edit_once_although_its_author_restarts() {
+    restart_after_bursts(&[1]);
+}
+
+#[test]
+fn so_it_does_with_many_of_which_some_were_merged() {
+    restart_after_bursts(&[1, 1, 20, 1, 3, 9]);
+}
+
+fn restart_after_bursts(bursts: &[usize]) {
     let (mut world, [ann, _], group) = with_one_relay(false);
-    world.set(ann, group, "key", "1");
-    world.run_for(Duration::from_secs(5));
+    for edits in bursts {
+        (0..*edits).for_each(|_| _ = world.set(ann, group, "key", "1"));
+        world.run_for(Duration::from_secs(5));
+    }
     let taken = records_taken(&world, group);
     world.restart(ann);
     world.run_for(Duration::from_secs(30));
     assert_eq!(records_taken(&world, group), taken, "it was stored again");
+}
+
+#[test]
+#[should_panic(expected = "it was stored again")]
+fn relays_store_an_edit_once_whose_author_restarts_before_its_receipts() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (0..5).for_each(|seat| world.cut_one_way(relay(seat), ann));
+    world.set(ann, group, "key", "1");
+    await_key(&mut world, bob, group, "key");
+    world.run_for(ms(500));
+    let stored = |world: &mut World| -> u64 {
+        let owner = world.federation().owner(relay(0), group.shard());
+        world.store(owner).logs(&Topic::Board(group.into())).iter().map(|span| span.head.position).sum()
+    };
+    let before = stored(&mut world);
+    world.restart(ann);
+    world.heal();
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(stored(&mut world), before, "it was stored again");
+}
+
+#[test]
+fn a_marker_holds_up_no_edit_beside_one_relay() {
+    let (mut world, pair, group) = with_one_relay(false);
+    world.run_for(Duration::from_secs(10));
+    for marker in [[1; 8], [2; 8]].map(tessellate_wire::StreamId) {
+        world.set(pair[0], group, "key", "1");
+        world.act(pair[0], |core| core.mark_edits(group.into(), marker)).unwrap();
+    }
+    assert_later_edit_is_seen(&mut world, pair, group);
+    world.end_faults();
+    world.run_until("all is saved", |world| !world.device(pair[0]).has_waiting_work());
+    world.settle();
 }

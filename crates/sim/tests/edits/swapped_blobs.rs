@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::SeedableRng;
+use tessellate_device::Error;
 use tessellate_device::membership::{Host, Role};
 use tessellate_sim::{Dev, Fate, PLAINTEXT, Unsealed, World, relay};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
@@ -186,7 +187,6 @@ fn swap_an_unbound_attachment(mut world: World) -> Option<Vec<u8>> {
 }
 
 #[test]
-#[should_panic(expected = "the call waits")]
 fn an_id_that_nobody_has_made_is_no_attachment() {
     let mut world = World::new(6);
     let ([ann], group) = team(&mut world);
@@ -195,6 +195,53 @@ fn an_id_that_nobody_has_made_is_no_attachment() {
         world.act(ann, |core| core.attachment(group.first_board(), BlobId::Long([7; 32]))).is_err()
     };
     assert!(world.run_within(Duration::from_secs(60), has_ended), "the call waits");
+}
+
+/// Asks as often as a waiting call does.
+fn outcome_within(
+    world: &mut World,
+    reader: Dev,
+    group: GroupId,
+    blob: BlobId,
+    seconds: u64,
+) -> Option<Result<Vec<u8>, Error>> {
+    (0..4 * seconds).find_map(|_| {
+        world.run_for(Duration::from_millis(250));
+        world.act(reader, |core| core.attachment(group.first_board(), blob)).transpose()
+    })
+}
+
+#[test]
+fn an_attachment_that_was_unheard_of_comes_once_its_author_is_online() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
+    assert_eq!(outcome_within(&mut world, ann, group, blob, 60), Some(Err(Error::UnheardOfAttachment)));
+    world.heal();
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(outcome_within(&mut world, ann, group, blob, 60), Some(Ok(vec![7])));
+}
+
+#[test]
+fn an_id_is_waited_for_while_the_board_names_it_or_most_relays_are_down() {
+    let mut world = World::new(6);
+    let ([ann], group) = team(&mut world);
+    let [named, other] = [7, 8].map(|byte| BlobId::Long([byte; 32]));
+    world.set(ann, group, "image", &named.to_string());
+    assert_eq!(outcome_within(&mut world, ann, group, named, 90), None);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    assert_eq!(outcome_within(&mut world, ann, group, other, 90), None);
+}
+
+#[test]
+fn an_attachment_that_waits_for_room_is_waited_for_although_no_edit_names_it() {
+    let mut world = crate::space::with_quota(8 << 20);
+    let ([ann, bob], group) = team(&mut world);
+    world.act(bob, |core| core.add_attachment(group.first_board(), &vec![7; 9 << 20])).unwrap();
+    world.run_for(Duration::from_secs(30));
+    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
+    assert_eq!(outcome_within(&mut world, ann, group, blob, 90), None);
 }
 
 #[test]

@@ -14,11 +14,17 @@ use crate::owner::{Owner, Shared};
 const EIGHTHS_FOR_EDITS: u64 = 1;
 const EIGHTHS_FOR_FREEING: u64 = 12;
 const EIGHTHS_FOR_SNAPSHOTS: u64 = 24;
+/// All but the last fragment of a paste are larger.
+const SMALL_EDIT_BYTES: usize = 8 << 10;
+/// How far a paste can get past its limit, since the count lags. Under a small quota that is more than all edits' room.
+const MOST_OVERSHOOT_BYTES: u64 = 1 << 20;
+/// Bounds the reserve's row.
+const MOST_BARRED: usize = 64;
 
 /// What some records are for, which decides how full a group may be that takes them.
 enum Purpose {
     Attachment,
-    Edits { frees: Option<Freeing>, has_full_fragment: bool },
+    Edits { frees: Option<Freeing>, has_full_fragment: bool, small_bytes: Option<u64> },
     Snapshot { bytes_to_come: u64 },
 }
 
@@ -32,6 +38,10 @@ impl Purpose {
             _ => Purpose::Edits {
                 frees,
                 has_full_fragment: records.iter().any(|it| it.len() > FRAGMENT_BYTES),
+                small_bytes: records
+                    .iter()
+                    .all(|it| it.len() < SMALL_EDIT_BYTES)
+                    .then_some(records.0.len() as u64),
             },
         }
     }
@@ -69,10 +79,8 @@ impl<S: Store> Shared<S> {
         let excess = self.group_usage(group).saturating_sub(outside).saturating_sub(quota);
         Ok(match purpose {
             Purpose::Attachment => excess == 0,
-            // One paste that does not fit would otherwise keep out every member's keystrokes.
-            Purpose::Edits { has_full_fragment, .. }
-                if excess.saturating_sub(self.version_usage(group))
-                    <= self.eighths(EIGHTHS_FOR_EDITS) / if has_full_fragment { 2 } else { 1 } =>
+            Purpose::Edits { has_full_fragment, small_bytes, .. }
+                if self.take_room_for_edits(group, device, excess, has_full_fragment, small_bytes) =>
             {
                 true
             }
@@ -88,6 +96,32 @@ impl<S: Store> Shared<S> {
                 self.leaves_room(group, bytes_to_come, self.eighths(EIGHTHS_FOR_SNAPSHOTS).max(for_own_size))
             }
         })
+    }
+
+    /// One paste that does not fit must not keep out every member's keystrokes. So it gets only half the room, and
+    /// small edits have the other half as a reserve, however far the paste has got.
+    fn take_room_for_edits(
+        &mut self,
+        group: GroupId,
+        device: DeviceId,
+        excess: u64,
+        has_full_fragment: bool,
+        small_bytes: Option<u64>,
+    ) -> bool {
+        let (excess, room) =
+            (excess.saturating_sub(self.version_usage(group)), self.eighths(EIGHTHS_FOR_EDITS));
+        let has_room = excess <= room / if has_full_fragment { 2 } else { 1 };
+        let mut reserve = self.typing_reserve(group);
+        if reserve.barred.contains(&device) || reserve.drawn >= room / 2 {
+            return has_room;
+        }
+        match small_bytes {
+            Some(bytes) if excess <= room.saturating_add(MOST_OVERSHOOT_BYTES) => reserve.drawn += bytes,
+            None if !has_room && reserve.barred.len() < MOST_BARRED => reserve.barred.push(device),
+            _ => return has_room,
+        }
+        self.set_typing_reserve(group, &reserve);
+        has_room || small_bytes.is_some()
     }
 
     fn eighths(&self, count: u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::{BlobId, BoardId, GroupId, Topic, decode};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 
 use crate::owner::groups::GroupState;
 use crate::owner::rows::{Table, parse};
@@ -20,6 +20,14 @@ pub struct OversizedEdits {
     pub bytes: u64,
     /// Roughly, the bytes of the largest one.
     pub largest: u64,
+}
+
+/// The room that is kept for small edits, for as long as a group is full.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TypingReserve {
+    pub drawn: u64,
+    /// Devices with a large edit that found no room. What they send behind it would use up the reserve, and not be saved.
+    pub barred: Vec<DeviceId>,
 }
 
 /// A topic's bytes.
@@ -187,6 +195,14 @@ impl<S: Store> Shared<S> {
         }
     }
 
+    pub(super) fn typing_reserve(&self, group: GroupId) -> TypingReserve {
+        Table::Usage.get(&self.store, &reserve_key(group)).unwrap_or_default()
+    }
+
+    pub(super) fn set_typing_reserve(&mut self, group: GroupId, reserve: &TypingReserve) {
+        Table::Usage.put(&mut self.store, &reserve_key(group), reserve);
+    }
+
     fn change_usage(&mut self, topic: Topic, change: impl FnOnce(Usage) -> Usage) {
         let Some(group) = topic.group() else { return };
         let before = self.topic_usage(topic);
@@ -213,6 +229,7 @@ impl<S: Store> Shared<S> {
             Table::Usage.put(&mut self.store, &when_full_key(group), &(quota, total));
         } else if total <= quota && (earlier > quota || total == 0) {
             Table::Usage.delete(&mut self.store, &when_full_key(group));
+            Table::Usage.delete(&mut self.store, &reserve_key(group));
         }
         if let Some(state) = self.cached_group(group) {
             state.is_over_quota = None;
@@ -278,6 +295,11 @@ fn when_full_key(group: GroupId) -> Vec<u8> {
 /// Nor this one.
 fn snapshot_place_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"place"].concat()
+}
+
+/// Nor this one.
+fn reserve_key(group: GroupId) -> Vec<u8> {
+    [&group.0[..], b"typed"].concat()
 }
 
 fn passing_key(board: BoardId, blob: BlobId) -> Vec<u8> {

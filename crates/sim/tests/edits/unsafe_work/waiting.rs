@@ -141,7 +141,6 @@ fn a_removed_backup_finds_the_postponed_edit_that_its_original_made_beside_two_r
 }
 
 #[test]
-#[should_panic(expected = "a saved edit is not found")]
 fn so_it_does_with_one_that_was_made_beside_one_relay() {
     find_postponed_edit_made_beside(1);
 }
