@@ -11,7 +11,8 @@ A model tester of 6dba9c2 found it, while testing data and storage. With three r
 **The first fix was not enough.** A restarted device that believed a third relay could sign still sealed anew. The test's first version showed that: it restarted 200 ms after the upload, when the relay knew of only two of its three full peers, and 16 chunks became 32. That test now waits 2 s, and `space::a_restart_stores_no_copy_while_a_third_receipt_is_only_late` covers the other case. A saved chunk's nonce and tag are stored too, and the same bytes are sealed again. They leave only if the tag matches, so no nonce serves two messages. Deriving every nonce from the plaintext would have hashed each chunk once more.
 
 **Small edits.** A stamp for each would cost a second row for every keystroke. So an edit gets one only while its relay is alone, which is when unsaved edits pile up. Edits that were sent as one record share a stamp, and are merged the same way after a restart.
-`one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` and the test after it show that.
+`one_relay_stores_half_a_minutes_edits_once_although_their_author_restarts` shows that.
+If the author restarts only 5 s after the outage began, the relay still takes one more record. We have not traced why, and `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` is still expected to fail.
 
 **What remains.** Such chunks still go up again. Unsaved work is stored again after a new epoch, since it must be sealed under the new key. So is a small edit whose author restarts before receipts that could have come. `relays_store_an_edit_once_whose_author_restarts_before_its_receipts` is expected to fail. The copies go with the next trim.
 

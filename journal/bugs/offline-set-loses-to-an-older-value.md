@@ -23,3 +23,12 @@ We had assumed that this command would also be the one to save the edit. Any com
 **Cost.** The value also replaces one that was written between the command and its going out, which used to happen half the time. Two unsynced values are ordered by their devices' clocks, to the second. An unread first value from a foreign library with random ids of 53 bits can still win. Two devices that make such an edit of one board in the same second share an id once in two million times.
 
 **Tests.** `an_offline_edit_replaces_an_older_value_that_its_device_had_not_read` and `an_offline_edit_replaces_earlier_offline_ones_of_its_own_and_of_others`, in `crates/tessellate/tests/end_to_end/unsent_edits.rs`. The older values have the highest ordinary client id, so they used to win in every run.
+
+## What dated clients made certain
+
+A model tester of 5cb3a135 found two outcomes that used to be a matter of chance. Both are open, and no fix has been tried.
+
+| Case | Keys of 10, before and after |
+|---|---|
+| An offline set and unset delete a value that another member saves meanwhile. The deleted value still outranks it. `an_offline_set_and_unset_leave_a_value_that_was_saved_later` is expected to fail. | 4 and 10 |
+| A device whose clock is a year ahead sets a key offline. Values that follow inherit its rank, and beat a later offline set that has read none of them. This has no test yet. | 6 and 10 |

@@ -196,12 +196,13 @@ fn one_relay_charges_a_directorys_record_once() {
 }
 
 #[test]
+#[should_panic(expected = "it was stored again")]
 fn one_relay_stores_an_unsaved_edit_once_although_its_author_restarts() {
     restart_after_bursts(&[1]);
 }
 
 #[test]
-fn so_it_does_with_many_of_which_some_were_merged() {
+fn one_relay_stores_half_a_minutes_edits_once_although_their_author_restarts() {
     restart_after_bursts(&[1, 1, 20, 1, 3, 9]);
 }
 

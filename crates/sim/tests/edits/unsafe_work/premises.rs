@@ -18,7 +18,10 @@ fn read_a_lone_paste(seed: u64) -> (World, [Dev; 2], GroupId) {
 }
 
 fn read_a_lone_paste_and(seed: u64, before_relay_ends: fn(&mut World)) -> (World, [Dev; 2], GroupId) {
-    let mut world = World::new(seed);
+    read_a_lone_paste_in(World::new(seed), before_relay_ends)
+}
+
+fn read_a_lone_paste_in(mut world: World, before_relay_ends: fn(&mut World)) -> (World, [Dev; 2], GroupId) {
     let ([ann, bob, cat], group) = team(&mut world);
     world.kill(cat);
     (1..5).for_each(|seat| world.kill(relay(seat)));
@@ -143,4 +146,14 @@ fn an_edit_waits_for_the_copy_of_its_premise_beside_a_marker_or_an_objection() {
         world.start(cat);
         ["word", "paste", "later"].into_iter().for_each(|key| await_key(&mut world, cat, group, key));
     }
+}
+
+#[test]
+fn an_edit_stays_unsaved_while_a_full_quota_keeps_out_the_copy_of_its_premise() {
+    let (mut world, [ann, _], group) = read_a_lone_paste_in(crate::space::with_quota(1_150_000), |_| {});
+    let edit = world.set(ann, group, "word", "ann");
+    world.run_for(seconds(15));
+    let later = world.set(ann, group, "later", "ann");
+    assert!(!world.run_within(seconds(600), |world| world.is_saved(edit) || world.is_saved(later)));
+    assert!(crate::space::is_refused(&world, ann));
 }

@@ -217,3 +217,30 @@ fn a_former_members_export_has_the_edits_that_turned_out_to_be_saved() {
     assert!(!device.has_unsaved_work());
     boards.iter().for_each(|id| assert_eq!(device.export_without_refused(*id), device.export(*id)));
 }
+
+#[test]
+#[should_panic(expected = "the later value is gone")]
+fn an_offline_set_and_unset_leave_a_value_that_was_saved_later() {
+    use tessellate_device::{KeyEdit, Postponed};
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    world.restart(bob);
+    world.open(bob, group);
+    world.run_for(seconds(5));
+    for value in [Some("early".to_string()), None] {
+        let (ids, edit) =
+            (vec![format!("{value:?}")], KeyEdit { map: "map".into(), key: "key".into(), value });
+        let ready = [Postponed { edit, ids, contest: None }];
+        world.act(bob, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
+    }
+    world.run_for(seconds(5));
+    let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some("later".into()) };
+    let ready = [Postponed { edit, ids: vec!["later".into()], contest: None }];
+    world.act(ann, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
+    world.run_until("it is saved", |world| !world.device(ann).has_waiting_work());
+    assert!(world.board(ann, group).contains_key("key"));
+    world.heal();
+    world.run_for(seconds(60));
+    assert!(world.board(ann, group).contains_key("key"), "the later value is gone");
+}
