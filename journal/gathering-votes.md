@@ -1,6 +1,6 @@
 # Gathering the votes of shards that move too fast
 
-The first design forked groups, and was undone before any release had it. [The patch](gathering-votes.patch) keeps it. [The second](#the-second-design) is in use.
+The first design forked groups, and was undone before any release had it. [The patch](gathering-votes.patch) keeps it. [The second](#the-second-design) forked a group too, and [remains only as a check on a vouch](#why-the-second-was-undone).
 
 ## Problem
 
@@ -75,3 +75,20 @@ A vouch is now the same kind of report. It used to make a disk intact, so one wr
 
 With one of three disks in between lost, in each of three ways, the group went on with the chosen change. With all three lost nobody voted. The 30 sequences that broke the first design pass, as do the 48 that began this entry.
 The price is that gathering and vouching wait for all five relays.
+
+## Why the second was undone
+
+It let a relay count if no loss was *known*: one of its disks had been whole once, and no later life was missing. A model tester [hid a life](bugs/reboot-hides-a-dropped-voter.md) with a reboot, and the group forked where 0.6.0 waits.
+
+| Option | Outcome |
+|---|---|
+| Date a whole disk by its last finished recovery. | It should mend the tester's case, and was not built. A backup that is restored across a reboot still has the bytes of a disk that was off all along, so it proves no more. |
+| Go by the peers' ledgers. | They show that a life began, not that a disk has its last vote. They can be restored too. |
+| Count every relay as lost that is neither intact nor vouched for. | Chosen. [The patch](gathering-votes-by-traces.patch) keeps the rest. |
+
+A recovery by gathering now needs three relays that are intact or vouched for. In 0.6.0 those three would have answered the other two, who would then have answered them. So gathering goes ahead only where 0.6.0 does.
+It merges those three reports and two more, so it finds every vote that 0.6.0 finds. Nothing follows any more from the absence of a trace.
+
+That needs a vouch to age as it did in 0.6.0. It is now void once its shards move, and an heir ignores a sibling's vouch from before a life of its own that it has lost. Both were found by reading, and have no test of their own.
+
+The price is the wait that this entry began with.

@@ -10,4 +10,4 @@
 
 **Test.** `no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_votes` covers the kind, though without a stale sibling.
 
-**Cost.** [A shard that moves back during its handover](shard-moved-back-never-votes.md) waited again, as in 0.6.0, until [the second design](../gathering-votes.md#the-second-design).
+**Cost.** [A shard that moves back during its handover](shard-moved-back-never-votes.md) waits again, as in 0.6.0.

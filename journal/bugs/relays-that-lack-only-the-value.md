@@ -1,6 +1,6 @@
-# A change waited while two relays got everything but its value
+# A change waits while two relays get everything but its value
 
-**Found by** `a_liar_cannot_choose_which_three_promises_its_own_device_acts_on`, which failed once other fixes had shifted its timing.
+**Open. Found by** `a_liar_cannot_choose_which_three_promises_its_own_device_acts_on`, which failed once other fixes had shifted its timing.
 
 **How it showed.** The script drops every `Accept` to two relays, until Ann's change has committed. That had not happened after 60 s.
 
@@ -10,7 +10,7 @@
 
 **The stall is real,** for a trunk that loses every value and nothing else. `a_change_commits_although_two_relays_get_everything_but_its_value` shows it.
 
-**Fix.** A relay sends the value a third time, 4 s after the first, and follows it with `SharedInVain`. One that gets this from three relays, holds three assents and still lacks the value assents without it. It already did so when it had the value and no answer from its directory.
+**A fix that was undone,** since it [could seat a revoked device](blind-assent-seats-a-revoked-device.md). In [the patch](relays-that-lack-only-the-value.patch), a relay sends the value a third time, 4 s after the first, and follows it with `SharedInVain`. One that gets this from three relays, holds three assents and still lacks the value assents without it. It already did so when it had the value and no answer from its directory.
 
 | Other option | Why not |
 |---|---|
@@ -19,4 +19,4 @@
 | Assent as soon as three others have, or some seconds later. | A liar can show a value only to two relays that missed a revocation, and displace it there before they pass it on. |
 | Stop answering, and so count as silent. | Lost values alone would then be enough for a liar's fork. |
 
-**Cost.** Such a change takes about 5 s. A relay that holds a revocation no longer stops a seat if two honest relays' copies are all lost for 4 s. Release 0.6 skips the message.
+With the patch such a change took about 5 s. A safe fix has to bring the relay the value's premises, bound to its hash.

@@ -37,8 +37,9 @@ We guessed that the device leaves its relay for the late answer. Without that re
 **A second try at five slow disks failed.** A relay blamed no committer for 8 s while its own disk was slow. A change still took 26.6 s.
 The trace shows the devices changing relay about every 3 s, which ends their turns. They would have to learn that all five disks are slow, and no health report said that.
 
-**The third try worked.** A heartbeat's answer now says whether the node's last write took a second. If every majority has such a disk, a relay blames no committer for 8 s for each write that it awaits, and tells it `SlowDisks`.
+**The third try worked in the simulator.** A heartbeat's answer now says whether the node's last write took a second. If every majority has such a disk, a relay blames no committer for 8 s for each write that it awaits, and tells it `SlowDisks`.
 The device then holds no late answer against that relay for 19 s, once for each epoch. All 48 changes of `a_committer_keeps_its_turn_while_all_five_disks_are_slow` take under 20 s, where the writes alone can take 18.
 The cost is that a liar can keep its own committer for those 19 s, and until the next try fails.
+On the real programs a model tester saw no gain. With all five disks at 3 s a sync, three runs of `group rotate` took 15 to 18 s both before and after the change.
 
 **One slow disk beside a dead relay stays at four writes,** and no test can ask for less. That relay's promise and assent are what outweigh a liar, each must be durable, and each can find a write under way.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Edition;
-use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Charter, NodeId, RelaySigner, Release, Shards};
 
 use crate::NodeFile;
@@ -46,14 +46,13 @@ impl Home {
             Edition { map_versions: [1; _], features: charter.federation.features, ..Edition::default() };
         let mut is_stored =
             !charter.federation.edition().has_news_for(&first) && charter.activations.is_empty();
-        let keys_path = dir.join(&config.keys);
         if learned_path.exists() {
             let learned = FederationFile::load_signed(&learned_path)?.charter;
             let merged = learned.merge(&charter).with_context(|| {
                 format!("{} does not follow from {}", given_path.display(), learned_path.display())
             })?;
             is_stored = merged.is_none();
-            charter = merged.map(|merged| keep_own_map(merged, &learned, &keys_path)).unwrap_or(learned);
+            charter = merged.unwrap_or(learned);
         }
         let lacking = charter.federation.features.without(Release::own().features);
         ensure!(
@@ -61,6 +60,7 @@ impl Home {
             "the federation has turned on features that release {} lacks ({lacking}); start a release that has them",
             Release::own()
         );
+        let keys_path = dir.join(&config.keys);
         let signer = KeyFile::load(&keys_path)?.signer(&charter.federation).with_context(|| {
             format!("no key in {} is a relay's current key in {}", keys_path.display(), given_path.display())
         })?;
@@ -112,7 +112,6 @@ impl Home {
     /// Verifies and takes what is new in `offered`. Says whether there was anything.
     pub fn learn(&mut self, offered: &Charter) -> anyhow::Result<bool> {
         let Some(charter) = self.charter.merge(offered)? else { return Ok(false) };
-        let charter = keep_own_map(charter, &self.charter, &self.dir.join(&self.config.keys));
         (self.charter, self.is_stored) = (Arc::new(charter), false);
         Ok(true)
     }
@@ -157,20 +156,4 @@ impl Home {
     pub fn has_new_listing(&self) -> bool {
         self.charter.federation.node(self.id).is_some() != self.info.is_some()
     }
-}
-
-/// A rotation carries the map from when it was proposed. A node that has a later one signs that with the new key.
-fn keep_own_map(mut charter: Charter, earlier: &Charter, keys_path: &Path) -> Charter {
-    if charter.federation.generation > earlier.federation.generation
-        && let Ok(keys) = KeyFile::load(keys_path)
-        && let (Some(_), Some(signer)) = (keys.signer(&earlier.federation), keys.signer(&charter.federation))
-        && let [own, offered] = [earlier, &charter].map(|charter| charter.federation.operator(signer.relay))
-        && own.name == offered.name
-        && own.map_version > offered.map_version
-    {
-        charter.federation.relays[signer.relay.index()] =
-            Operator { keys: offered.keys.clone(), ..own.clone() };
-        charter.sign_map(signer.relay, &signer.secret);
-    }
-    charter
 }

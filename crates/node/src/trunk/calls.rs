@@ -218,6 +218,7 @@ mod tests {
                 std::thread::sleep(Duration::from_millis(1));
             }
             caller.join().unwrap();
+            assert_eq!(calls.len(), 1);
             assert_eq!(calls.iter().filter(|(_, is_order)| *is_order).count(), expected);
         }
     }

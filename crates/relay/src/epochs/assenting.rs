@@ -7,9 +7,9 @@ use tessellate_wire::{NodeId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
-use super::timers::{ASK_AGAIN_AFTER, LONG_SILENCE};
+use super::timers::ASK_AGAIN_AFTER;
 
-const MOST_SHARINGS: u32 = 3;
+const MOST_SHARINGS: u32 = 2;
 
 /// Of the proposal that this node has assented to.
 pub struct Sharing {
@@ -52,32 +52,14 @@ impl<H: Host> Group<'_, H> {
         let earlier = self.busy.voter.sharing.take().filter(|sharing| sharing.choice == choice);
         let mut sharing = earlier.unwrap_or(Sharing { choice, next_at: self.now + wait, count: 0 });
         if sharing.count < MOST_SHARINGS && self.is_due(sharing.next_at) {
-            let pause = if sharing.count == 0 { wait } else { LONG_SILENCE - 3 * ASK_AGAIN_AFTER };
-            (sharing.next_at, sharing.count) = (self.now + wait + pause, sharing.count + 1);
+            (sharing.next_at, sharing.count) = (self.now + 2 * wait, sharing.count + 1);
             self.wake_by(sharing.next_at);
             for peer in self.peers().into_iter().filter(|peer| awaited.contains(peer.relay)) {
                 self.host
                     .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
-                if sharing.count == MOST_SHARINGS {
-                    self.host.send(peer, EpochPeerMessage::SharedInVain(accept.clone()));
-                }
             }
         }
         self.voter.sharing = Some(sharing);
-    }
-
-    /// A node that answers is not silent, so one that no value reaches would hold up the vote for good. It goes by
-    /// three others, once each has tried for as long as silence takes. A liar cannot keep their copies from it.
-    pub fn handle_shared_in_vain(&mut self, from: NodeId, accept: &Accept) {
-        let choice = accept.proposal.choice;
-        if choice.slot != self.slot() || !self.is_recovered() || self.has_seen(&choice.value) {
-            return;
-        }
-        self.voter.shared_in_vain[from.relay.index()] = Some(choice);
-        let tellers = self.voter.shared_in_vain.iter().filter(|told| **told == Some(choice)).count();
-        if tellers.min(self.assents.to(choice).count()) >= MAJORITY && self.is_justified(accept) {
-            self.assent(accept);
-        }
     }
 
     pub fn handle_assents(&mut self, from: NodeId, assents: Vec<Assent>) {

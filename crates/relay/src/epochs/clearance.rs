@@ -97,13 +97,6 @@ impl<H: Host> Group<'_, H> {
         !(in_touch.contains(one) || in_touch.contains(other)) || self.is_due(since + FOURTH_CHECK_WITHIN)
     }
 
-    /// Whether this node can judge the value for itself, or has done so.
-    pub fn has_seen(&self, value: &Hash) -> bool {
-        self.voter.value(value).is_some()
-            || self.learner.validated(value).is_some()
-            || self.clearance.own_finding.is_some_and(|(checked, _)| checked == *value)
-    }
-
     /// One other relay alone may be lying.
     pub fn is_doubted(&self, value: Hash) -> bool {
         let me = self.host.id().relay;

@@ -23,7 +23,7 @@ pub struct Custody {
     /// What this disk has announced since it was last whole.
     attempts: Vec<Announced>,
     /// The latest of this node's lives whose votes the disk may lack. A keeper's votes from before it are out of date.
-    pub forgotten: Incarnation,
+    forgotten: Incarnation,
     /// Unlike the rest, it outlasts any moves, and serves only for [gathering](super::gathering). It has a row of its own.
     #[serde(skip)]
     pub once_whole: Vec<OnceWhole>,
@@ -129,6 +129,10 @@ impl Custody {
     pub fn note_once_whole(&mut self, whole: OnceWhole) {
         self.forget_once_whole(&whole.shards);
         self.once_whole.extend(Some(whole).filter(|whole| !whole.shards.is_empty()));
+    }
+
+    pub fn vouched_shards(&self) -> Shards {
+        self.once_whole.iter().filter(|whole| whole.is_vouched).map(|whole| &whole.shards).collect()
     }
 
     pub fn forget_once_whole(&mut self, shards: &Shards) {

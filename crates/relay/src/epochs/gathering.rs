@@ -1,4 +1,4 @@
-//! The last resort of a recovery that three intact relays cannot answer: hearing every disk of all five.
+//! The check on a vouch, in a recovery that three intact relays cannot answer: hearing every disk of all five.
 //!
 //! An owner that lacks its relay's votes copies those of every other node in its map. It still cannot prove that none
 //! was lost, so what it reports never counts towards a majority, but only beside reports of all the other relays.
@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Footing, OnceWhole, Past};
+use tessellate_wire::epoch::{EpochPeerMessage, Footing, Past};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{NodeId, Shards, Time};
 
@@ -48,14 +48,8 @@ impl Gathering {
         }
     }
 
-    /// `lives` are this relay's. `has_records_of` tells whether a keeper's records are here.
-    pub fn review(
-        &mut self,
-        host: &impl Host,
-        wanted: &Shards,
-        lives: &[&Announcement],
-        has_records_of: impl Fn(NodeId) -> bool,
-    ) {
+    /// `has_records_of` tells whether a keeper's records are here.
+    pub fn review(&mut self, host: &impl Host, wanted: &Shards, has_records_of: impl Fn(NodeId) -> bool) {
         let is_gathered = |number: u16| {
             let Some(kept) = self.pasts.get(&number).map(|past| &past.kept & wanted) else { return false };
             kept.is_empty()
@@ -65,15 +59,9 @@ impl Gathering {
         if !self.nodes(host).into_iter().all(is_gathered) {
             return self.footings.clear();
         }
-        let whole = || self.pasts.values().flat_map(|past| &past.whole);
-        let vouched: Shards = whole().filter(|whole| whole.is_vouched).map(|whole| &whole.shards).collect();
-        let traced = Vec::from_iter(whole().map(|whole| self.traced(whole, lives)));
-        let (rest, traced) = (wanted - &vouched, Shards::from_iter(&traced));
-        self.footings = vec![
-            (wanted & &vouched, Footing::Vouched),
-            (&rest & &traced, Footing::Traced),
-            (&rest - &traced, Footing::Lost),
-        ];
+        let whole = self.pasts.values().flat_map(|past| &past.whole);
+        let vouched: Shards = whole.filter(|whole| whole.is_vouched).map(|whole| &whole.shards).collect();
+        self.footings = vec![(wanted & &vouched, Footing::Vouched), (wanted - &vouched, Footing::Lost)];
     }
 
     /// Those of the map, and the keepers that it has dropped.
@@ -81,22 +69,11 @@ impl Gathering {
         let listed = host.federation().operator(host.id().relay).nodes.iter().map(|node| node.number);
         listed.chain(self.copied.keys().copied()).collect()
     }
-
-    /// The shards for which every later life that is known was lived on one of the gathered disks.
-    fn traced(&self, whole: &OnceWhole, lives: &[&Announcement]) -> Shards {
-        let later = lives.iter().map(|life| &life.statement).filter(|life| life.incarnation > whole.life);
-        let missing = later.filter(|life| {
-            let past = self.pasts.get(&life.incarnation.node);
-            past.is_none_or(|past| past.life < life.incarnation || past.forgotten > whole.life)
-        });
-        &whole.shards - &missing.map(|life| &life.shards).collect()
-    }
 }
 
-/// Whether reports on these footings end a recovery. Once two relays are known to have lost votes, a third whose loss
-/// left no trace would be one too many.
+/// Whether reports on these footings end a recovery. A loss may leave no trace, so it takes three relays that answer
+/// for all their votes. The other two only add what a wrong vouch lacks.
 pub fn suffice(footings: &[Footing]) -> bool {
-    let count = |wanted: Footing| footings.iter().filter(|footing| **footing == wanted).count();
     footings.len() == RELAYS
-        && (count(Footing::Lost) <= 1 || count(Footing::Intact) + count(Footing::Vouched) >= MAJORITY)
+        && footings.iter().filter(|footing| **footing != Footing::Lost).count() >= MAJORITY
 }

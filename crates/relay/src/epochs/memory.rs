@@ -211,18 +211,17 @@ impl Memory {
         vouched
     }
 
-    /// Takes [`gathering`] a step further. Returns the shards of which nothing seems to be missing.
+    /// Takes [`gathering`] a step further. Returns the gathered shards that are vouched for.
     pub fn gather(&mut self, host: &mut impl Host, has_records_of: impl Fn(NodeId) -> bool) -> Shards {
         let wanted = &self.owned - &self.all_intact();
         if wanted.is_empty() || self.heard.len() < RELAYS - 1 {
             return Shards::default();
         }
         let own = self.past();
-        let lives = Vec::from_iter(self.ledger.all().filter(|life| life.relay == self.relay));
         let gathering = self.gathering.get_or_insert_default();
         gathering.ask_siblings(host);
         gathering.note_past(host.id().number, own);
-        gathering.review(host, &wanted, &lives, has_records_of);
+        gathering.review(host, &wanted, has_records_of);
         let found = gathering.footings.iter().filter(|(_, footing)| *footing != Footing::Lost);
         found.map(|(shards, _)| shards).collect()
     }
@@ -230,15 +229,14 @@ impl Memory {
     pub fn past(&self) -> Past {
         Past {
             map_version: self.map_version,
-            life: self.life(),
-            forgotten: self.custody.forgotten,
             whole: self.custody.once_whole.clone(),
             kept: self.custody.kept_shards(),
         }
     }
 
-    /// Under another map the sibling may still be voting.
-    pub fn handle_past(&mut self, sibling: NodeId, past: Past) {
+    /// Under another map the sibling may still be voting. Its vouch says nothing of votes that this node has lost since.
+    pub fn handle_past(&mut self, sibling: NodeId, mut past: Past) {
+        past.whole.retain(|whole| self.custody.may_inherit(whole.life));
         if let Some(gathering) = self.gathering.as_mut().filter(|_| past.map_version == self.map_version) {
             gathering.note_past(sibling.number, past);
         }
@@ -475,6 +473,9 @@ impl Memory {
         let mut returned = federation.operator(self.relay).tenures_of(&self.owned);
         returned.retain(|tenure| tenure.since > self.map_version.saturating_add(1));
         returned.iter().for_each(|tenure| self.set_aside(&tenure.shards));
+        let mut moved = federation.operator(self.relay).tenures_of(&self.custody.vouched_shards());
+        moved.retain(|tenure| tenure.since > self.map_version);
+        moved.iter().for_each(|tenure| self.custody.forget_once_whole(&tenure.shards));
         let map_version = federation.operator(self.relay).map_version;
         self.gathering.take_if(|_| map_version != self.map_version);
         self.map_version = map_version;

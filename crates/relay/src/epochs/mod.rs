@@ -255,9 +255,6 @@ impl Epochs {
             Message::AskAssents(accept) => {
                 self.visit(host, accept.proposal.choice.group, |group| group.handle_ask_assents(from, accept))
             }
-            Message::SharedInVain(accept) => self.visit(host, accept.proposal.choice.group, |group| {
-                group.handle_shared_in_vain(from, &accept)
-            }),
             Message::Finish { vote, prepare } => {
                 self.visit(host, vote.choice.group, |group| group.handle_finish(from, &vote, prepare))
             }

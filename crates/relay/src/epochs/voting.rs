@@ -10,7 +10,6 @@ use tessellate_wire::epoch::{
     Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, Prepare, Promise,
     Reached, RoundMark, Value, Voted,
 };
-use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
@@ -42,8 +41,6 @@ pub struct Voter {
     owes_creation: bool,
     pub verifier: Verifier,
     pub sharing: Option<Sharing>,
-    /// The last proposal whose value each relay has failed to bring here.
-    pub shared_in_vain: [Option<Choice>; RELAYS],
     /// Kept so that a repeated request costs no signature.
     last_promise: Option<(Promise, RoundMark)>,
     /// Values that promises reported, for the local committer to finish.

@@ -2,7 +2,7 @@
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Setup, World, relay};
-use tessellate_wire::{GroupId, Shards};
+use tessellate_wire::{GroupId, NodeId, Shards};
 
 use crate::moves::{choose_unseen, node, tell_all};
 use crate::support::seconds;
@@ -49,9 +49,12 @@ fn vote_on_the_way(losers: usize, loss: Loss) -> (World, Dev, GroupId) {
 }
 
 #[test]
-fn votes_on_the_way_are_found_although_one_of_their_disks_is_lost() {
+fn a_vouch_finds_the_votes_on_the_way_although_one_of_their_disks_is_lost() {
     for loss in LOSSES {
         let (mut world, bob, group) = vote_on_the_way(1, loss);
+        world.run_for(seconds(30));
+        assert!(!world.status(node(1, 0)).unwrap().can_vote, "nothing proves that no vote is missing");
+        world.feed_node(node(1, 0), |core| core.vouch(&Shards::all()));
         world.settle();
         world.commit(bob, group, Change::Rotate);
     }
@@ -64,6 +67,42 @@ fn nobody_recovers_once_all_three_disks_on_the_way_are_lost() {
         world.run_for(seconds(30));
         assert!((0..3).all(|seat| !world.status(node(seat, 0)).unwrap().can_vote), "{loss:?}");
     }
+}
+
+/// Each reboot under the old map gives the first owners a life above that of the nodes which voted.
+#[test]
+fn nor_if_reboots_of_the_earlier_owners_hide_those_losses() {
+    let mut world = World::with(Setup { gateways: [2, 2, 2, 0, 0], ..Setup::new(4) });
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    (3..5).for_each(|seat| world.cut(ann, relay(seat)));
+    let sleepers = [0, 1, 2].map(|seat| node(seat, 0));
+    for sleeper in sleepers {
+        world.kill(sleeper);
+        world.move_shards(sleeper.relay, &[1]);
+        world
+            .nodes()
+            .into_iter()
+            .filter(|node| !sleepers[..=sleeper.relay.index()].contains(node))
+            .for_each(|node| world.tell_map(node));
+        let heir = NodeId { number: 1, ..sleeper };
+        world.run_for(seconds(10));
+        assert!(world.status(heir).unwrap().can_vote);
+    }
+    choose_unseen(&mut world, [ann, bob], group);
+    for (seat, sleeper) in sleepers.into_iter().enumerate() {
+        for _ in 0..3 {
+            world.start(sleeper);
+            world.run_for(seconds(1));
+            world.power_off(sleeper);
+        }
+        world.wipe(node(seat, 1));
+        world.move_shards(sleeper.relay, &[0]);
+    }
+    tell_all(&mut world);
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(seconds(30));
+    assert!(sleepers.into_iter().all(|sleeper| !world.status(sleeper).unwrap().can_vote));
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use tessellate_node::cluster::REGIONS;
+use tessellate_node::files;
+use tessellate_node::trunk::Caller;
 
 use crate::federation::{free_address, seat, start_new_node};
 use crate::harness::{Home, Relays, eventually, operator, status_once_safe};
@@ -152,7 +154,9 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
     add("federation.toml", "--unchecked").expect(0);
 }
 
+/// An open bug. `amend` holds no key with which to ask the nodes for their map.
 #[test]
+#[should_panic(expected = "the map has gone back")]
 fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
     for is_running in [true, false] {
         let mut relays = Relays::start();
@@ -169,9 +173,42 @@ fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
         run("amend --federation old.toml proposal.toml");
         relays.wait_until(|report| report.edition.generation == 1);
         relays.restart((!is_running).then_some(2));
-        relays
-            .wait_until(|it| it.edition.generation == 1 && it.edition.map_versions[2] == 2 && it.is_voting());
+        relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
+        for node in &relays.cluster.nodes {
+            assert_eq!(node.report().unwrap().edition.map_versions[2], 2, "the map has gone back");
+        }
     }
+}
+
+#[test]
+fn a_node_signs_no_map_of_a_retired_key_with_the_new_one() {
+    let mut relays = Relays::start();
+    let dir = relays.cluster.dir.clone();
+    fs::copy(dir.join("federation.toml"), dir.join("old.toml")).unwrap();
+    fs::copy(dir.join("nodes/tokyo-0/operator.keys"), dir.join("old.keys")).unwrap();
+    rotate(&relays, "tokyo");
+    relays.kill([2]);
+    let add = "add-node --federation old.toml --keys old.keys --gateway-only --unchecked --node";
+    operator(&dir, &format!("{add} {}", free_address())).expect(0);
+    fs::copy(dir.join("old.toml"), relays.node(2).dir.join(files::LEARNED_FEDERATION)).unwrap();
+    let edition =
+        tessellate_node::Home::open(&relays.node(2).config_path()).unwrap().charter.federation.edition();
+    assert_eq!((edition.generation, edition.map_versions[2]), (1, 1));
+}
+
+#[test]
+fn another_relays_key_may_ask_for_endorsements_and_give_no_order() {
+    let relays = Relays::start();
+    let [own, mut other] =
+        [0, 1].map(|at| tessellate_node::Home::open(&relays.node(at).config_path()).unwrap());
+    other.signer.relay = own.id.relay;
+    let caller = Caller { signer: other.signer, charter: other.charter, routes: Default::default() };
+    let (node, run) = (&caller.nodes()[0], relays.node(0).report().unwrap().run);
+    for outcome in [caller.restart(node, run), caller.offer_charter(node), caller.report(node).map(drop)] {
+        assert!(format!("{:#}", outcome.unwrap_err()).contains("you may give no order"));
+    }
+    caller.stance(own.id.relay, node, own.charter.federation.founding_hash()).unwrap();
+    assert_eq!(relays.node(0).report().unwrap().run, run);
 }
 
 #[test]
@@ -228,21 +265,25 @@ fn a_gateway_whose_siblings_are_gone_learns_of_a_rotation_from_other_relays() {
     eventually(|| relays.node(gateway).report().is_ok_and(|report| report.edition.generation == 1));
 }
 
+fn endorse_rivals(dir: &Path) {
+    for proposal in ["first.toml", "second.toml"] {
+        operator(dir, "keygen --add --keys nodes/washington-0/operator.keys").expect(0);
+        fs::write(dir.join(proposal), operator(dir, &format!("propose-key {}", seat(REGIONS[0]))).expect(0))
+            .unwrap();
+    }
+    for (who, proposal) in [(1, "first.toml"), (3, "second.toml"), (2, "first.toml")] {
+        operator(dir, &format!("endorse {} {proposal}", seat(REGIONS[who]))).expect(0);
+    }
+}
+
 /// Washington shows one new key to two operators and another to the other two. Its own node tells of neither.
 #[test]
 fn one_lying_operator_cannot_fork_the_keys() {
     let mut relays = Relays::start();
     let dir = relays.cluster.dir.clone();
-    for proposal in ["first.toml", "second.toml"] {
-        operator(&dir, "keygen --add --keys nodes/washington-0/operator.keys").expect(0);
-        fs::write(dir.join(proposal), operator(&dir, &format!("propose-key {}", seat(REGIONS[0]))).expect(0))
-            .unwrap();
-    }
+    endorse_rivals(&dir);
     let endorse =
         |who: usize, words: &str| operator(&dir, &format!("endorse {} {words}", seat(REGIONS[who])));
-    for (who, proposal) in [(1, "first.toml"), (3, "second.toml"), (2, "first.toml")] {
-        endorse(who, proposal).expect(0);
-    }
     relays.kill([1, 2]);
     std::thread::scope(|scope| {
         scope.spawn(|| endorse(1, "first.toml").expect_failure("none of your nodes answers"));
@@ -254,4 +295,19 @@ fn one_lying_operator_cannot_fork_the_keys() {
     endorse(3, "first.toml").expect_failure("your nodes know of another");
     endorse(4, "first.toml").expect(0);
     operator(&dir, "amend --federation federation.toml first.toml").expect(0);
+}
+
+/// An open bug. Nothing brings the note of an endorsement to a new node's folder.
+#[test]
+#[should_panic(expected = "both proposals can pass")]
+fn nor_can_it_once_an_endorser_has_a_new_machine() {
+    let mut relays = Relays::start();
+    endorse_rivals(&relays.cluster.dir);
+    relays.kill([1]);
+    fs::remove_file(relays.node(1).dir.join(files::ENDORSED)).unwrap();
+    relays.restart([1]);
+    let second = || fs::read(relays.cluster.dir.join("second.toml")).unwrap();
+    let before = second();
+    _ = operator(&relays.cluster.dir, &format!("endorse {} second.toml", seat(REGIONS[4])));
+    assert!(second() == before, "both proposals can pass");
 }

@@ -119,8 +119,6 @@ pub enum EpochPeerMessage {
         group: GroupId,
         value: Hash,
     },
-    /// The sender has sent this proposal's value again and again, last just before this, and has got no assent.
-    SharedInVain(Accept),
     /// To the other nodes of the same relay, from an owner whose recovery has stalled.
     AskPast,
     Past(Box<Past>),
@@ -135,9 +133,6 @@ pub enum EpochPeerMessage {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
     pub map_version: u64,
-    pub life: Incarnation,
-    /// The latest life whose votes the disk is known to lack.
-    pub forgotten: Incarnation,
     pub whole: Vec<OnceWhole>,
     /// The shards that it keeps for their owners.
     pub kept: Shards,
@@ -157,8 +152,7 @@ pub struct OnceWhole {
 pub enum Footing {
     Intact,
     Vouched,
-    /// One of its disks was whole once, and no later one is known to be missing.
-    Traced,
+    /// Any other, even if no vote is known to be missing.
     Lost,
 }
 
