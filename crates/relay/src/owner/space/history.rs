@@ -30,7 +30,7 @@ pub struct History {
     joined: Map<DeviceId, u64>,
     /// On the removed attachments that [versions](super::versions) keep.
     pub holds: Vec<Hold>,
-    /// The author and hiding epoch of each snapshot that is only [presented](super::presented).
+    /// The author and epoch of each snapshot that is only [presented](super::presented).
     pub presenters: Vec<(DeviceId, u64)>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
@@ -300,8 +300,12 @@ impl<S: Store> Shared<S> {
         let newest =
             snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
         history.round = newest.unwrap_or(0);
-        history.presenters =
-            presented.iter().map(|one| (one.signers[0].0, snapshots.hiding_epoch(one))).collect();
+        // One that another has replaced is still unchecked, and its newcomers have edits under the later one.
+        let unchecked = snapshots
+            .0
+            .iter()
+            .filter(|one| !presented.is_empty() && one.is_only_presented() && !snapshots.is_replaced(one));
+        history.presenters = unchecked.map(|one| (one.signers[0].0, one.epoch())).collect();
         history.holds = self.holds_of(board, &snapshots);
         for snapshot in
             snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)

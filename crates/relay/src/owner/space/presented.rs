@@ -122,7 +122,7 @@ impl<S: Store> Shared<S> {
         spent.filter(|blob| !self.is_dropped(board, *blob) && !self.awaits_trim(board, *blob)).collect()
     }
 
-    /// For each presented snapshot, the other writing users that may read under it, if there are any. Later users only
+    /// For each presented snapshot, the other writing users that have joined before it, if there are any. Later users only
     /// repeat what it says, so it takes one of these to confirm a snapshot.
     pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Vec<Set<UserId>> {
         let of_one = |&(presenter, epoch): &(DeviceId, u64)| {

@@ -142,3 +142,21 @@ fn the_inviter_confirms_its_snapshot_once_no_earlier_writer_is_left() {
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
     super::await_trim(&mut world, group);
 }
+
+#[test]
+fn a_second_share_gets_no_writers_edits_trimmed_on_one_users_fold() {
+    for is_by_newcomer in [false, true] {
+        let mut world = super::world(7, 5_000);
+        let ([ann, bob], group) = with_absent_writer(&mut world);
+        let cy = let_in(&mut world, ann, group, Role::Admin);
+        type_and_delete(&mut world, cy, group);
+        world.run_for(ms(2_000));
+        let_in(&mut world, if is_by_newcomer { cy } else { ann }, group, Role::Viewer);
+        world.kill(cy);
+        if !is_by_newcomer {
+            world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+        }
+        world.run_for(2 * MINUTE);
+        assert_eq!(super::trimmed(&mut world, group).1, 0, "{is_by_newcomer}");
+    }
+}
