@@ -44,6 +44,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Retiring logs](retiring-logs.md)
 - [A snapshot is a fold of the logs](snapshots-as-folds.md)
 - [Undoing a snapshot](undoing-a-snapshot.md)
+- [Auditing snapshots](auditing-snapshots.md)
 - [Fencing a group with 10,000 boards](fencing-many-boards.md)
 - [Which of a group's boards have changed](news-at-relays.md)
 - [Reading a board afresh](reading-afresh.md)
@@ -192,6 +193,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A first look at a roster](reading-a-roster.md)
 - [Attachments stream](streaming-attachments.md)
 - [Restoring inside editors, and twice at once](restoring-inside-editors.md)
+- [Restores that name their originals](restores-that-name-their-originals.md)
 
 ## Testing
 
@@ -238,6 +240,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Saving, refused work and the device's store
 
+- [A nearly full disk stopped a device in Node.js](bugs/compaction-fills-the-disk.md)
+- [A damaged row made an edit saved without what it built on](bugs/damaged-row-forgets-a-premise.md)
+- [A demotion dropped an unsaved version](bugs/demotion-drops-an-unsaved-version.md)
+- [A former member's export lacked own edits that had turned out to be saved](bugs/export-drops-edits-proved-saved.md)
+- [A renaming of logs missed two kinds of place](bugs/renaming-misses-two-places.md)
+- [A streamed attachment was whole in memory with two relays, or when it was uploaded again](bugs/uploads-are-whole-in-memory.md)
+- [A wait for the work so far could end before a version was listed](bugs/wait-ends-before-a-version-is-listed.md)
 - **Partly open:** [A viewer cannot hand in a saved edit that only it has](bugs/viewer-cannot-hand-in-an-edit.md)
 - [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
@@ -343,6 +352,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The command line
 
+- [A mistyped id of a further board made a new board](bugs/mistyped-id-makes-a-board.md)
+- **Open:** [A group under newer rules keeps the command line of 0.6 from revoking](bugs/new-group-stops-old-device-revoking.md)
+- [A user of 0.6 who had been away for a month could not revoke a device](bugs/month-away-cannot-revoke.md)
 - [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)
 - [An export that ran out of room destroyed the earlier one](bugs/failed-export-destroys-earlier.md)
@@ -370,13 +382,21 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [The command line called an answer complete while a claim stood](bugs/claim-exits-with-0.md)
 - [An expired token made `sync` exit with 1](bugs/expired-token-makes-sync-exit-1.md)
 - [A leave after an offline `board set` never ended](bugs/leave-after-offline-set-never-ends.md)
-- **Open:** [An offline `board set` loses half the time to a value from before it](bugs/offline-set-loses-to-an-older-value.md)
+- **Partly open:** [An offline `board set` loses half the time to a value from before it](bugs/offline-set-loses-to-an-older-value.md)
 - [A saved offline `board set` was called refused](bugs/saved-offline-set-is-called-refused.md)
 - [A saved offline `board set` was repeated over later values](bugs/saved-offline-set-overwrites-later-values.md)
 - [Three operators' blocks shut a user out](bugs/three-blocks-shut-a-user-out.md)
 
 ### Boards, snapshots and syncing
 
+- **Open:** [An audit objects to a snapshot that has lost nothing](bugs/audit-objects-to-a-right-snapshot.md)
+- [A newcomer never read a board whose snapshot was both confirmed and presented](bugs/confirmation-hides-a-presentation.md)
+- [A relay that hid a feature made a device skip a record](bugs/hidden-feature-skips-a-record.md)
+- **Partly open:** [A reader that had been behind was synced without a removed writer's saved edit](bugs/lag-ends-before-a-verdict.md)
+- [An editor on 0.6 never read a presented board after the absent writer was removed](bugs/old-newcomer-never-reads.md)
+- **Partly open:** [After a second share, relays trimmed an editor's edits on one user's word](bugs/one-user-trims-anothers-edits.md)
+- [A synced list lacked a saved board whose title was refused](bugs/synced-list-lacks-an-untitled-board.md)
+- **Partly open:** [A board stayed synced for 20 s while a paste arrived](bugs/synced-while-a-paste-arrives.md)
 - [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md)
 - [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - **Partly open:** [Some updates left items in different orders](bugs/crafted-orders.md)
@@ -416,7 +436,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Text that was deleted before a board was shared reached its guests](bugs/deleted-text-reaches-later-guest.md)
 - **Partly open:** [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
 - [A sync ended at once, though two witnesses named a saved edit](bugs/sync-ignores-two-witnesses.md)
-- [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
+- **Partly open:** [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
 - [A device gave two logs one name, and panicked](bugs/log-renamed-onto-a-retired-one.md)
 - [A newcomer could read deleted content by signing in as another user](bugs/newcomer-signs-in-as-another-user.md)
 - [An objection could make a node keep far too much, or for far too long](bugs/objection-keeps-too-much.md)
@@ -436,7 +456,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Two writers computed different snapshots after a relay changed its key](bugs/folds-differ-after-a-key-change.md)
 - [An heir freed the snapshot that its retained records start from](bugs/heir-frees-its-starting-snapshot.md)
 - [A hire read deleted text in a space with a few dozen boards](bugs/hire-outruns-a-spaces-renewals.md)
-- **Partly open:** [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
+- [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
 - [A rebuild that skipped the snapshot left members with different boards](bugs/rebuild-skips-the-snapshot.md)
 - [A sync overlooks one witness's head under a trim](bugs/sync-overlooks-a-claim-under-a-trim.md)
 - [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
@@ -463,6 +483,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Versions and attachments
 
+- **Open:** [The hashes of a version's unknown ids outlive the version](bugs/claims-outlive-their-versions.md)
+- **Partly open:** [A version lacked a file that was named before its author came online](bugs/version-lacks-a-file-named-early.md)
+- **Partly open:** [A restore overwrote later values that were on their way](bugs/kept-restore-overwrites-later-values.md)
+- [A restore spread a later format to the end of the text](bugs/kept-restore-spreads-formats.md)
+- **Partly open:** [A restore that spared later words deleted their block in BlockNote](bugs/restore-deletes-blocknote-block.md)
 - [A backup in a full group deleted a saved version](bugs/backup-deletes-a-saved-version.md)
 - [A removal on a closed board erased an upload that a version held](bugs/closed-board-removal-drops-upload.md)
 - [A removal on a closed board took a file out of a saved version](bugs/closed-board-removal-empties-version.md)
@@ -483,9 +508,19 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Deleted content
 
-- **Open:** [With one editor away, adds fill the group until no edit is saved](bugs/absent-editor-lets-shares-fill-the-group.md)
+- **Open:** [A newcomer gets deleted text in seed 560001371](bugs/newcomer-gets-deleted-text-in-a-seed.md)
+- [An add waited for good in a full group, and a later leave behind it](bugs/add-waits-in-a-full-group.md)
+- [A restored backup shared the text that its device had deleted since](bugs/backup-shares-its-own-deleted-text.md)
+- [A guest read the deleted text of a board that its inviter had seen only empty](bugs/board-opened-empty-is-never-renewed.md)
+- **Partly open:** [A snapshot's size tells whether a guess matches a secret](bugs/compressed-sizes-tell-a-guess.md)
+- **Partly open:** [A link that was used soon after a deletion showed the deleted content](bugs/link-used-soon-after-a-deletion.md)
+- **Open:** [A newcomer gets the names of earlier versions, and can ask for old titles](bugs/names-and-titles-reach-newcomers.md)
+- [The late answer to an objection gave a guest deleted text](bugs/objection-uncovers-deleted-text.md)
+- [A refilled relay gave a guest deleted text once its inviter was no admin](bugs/refilled-relay-forgets-a-presentation.md)
+- **Partly open:** [Without safeguards, a share could skip its wait for a confirmation](bugs/share-skips-its-only-wait.md)
+- **Partly open:** [With one editor away, adds fill the group until no edit is saved](bugs/absent-editor-lets-shares-fill-the-group.md)
 - [An add that waited for its snapshot held up a deletion, and removals behind that](bugs/waiting-add-blocks-delete-and-removal.md)
-- **Open:** [After 65 shares with an editor away, an early guest is served deleted content](bugs/sixty-fifth-share-uncovers-deleted-text.md)
+- [After 65 shares with an editor away, an early guest is served deleted content](bugs/sixty-fifth-share-uncovers-deleted-text.md)
 - [A newcomer got deleted text while the other editor was offline](bugs/absent-colleague-leaks-deleted-text.md)
 - [An add that was asked for in an outage skipped its renewal](bugs/add-in-an-outage-skips-renewal.md)
 - [An add skipped its renewal after any refusal at the quota](bugs/add-skips-renewal-after-a-past-quota-refusal.md)
@@ -496,6 +531,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Removal, revocation and consensus
 
+- [A relay that held a revocation could assent to the device's seat](bugs/blind-assent-seats-a-revoked-device.md)
+- [A reboot hid a dropped voter, and gathering forked a group](bugs/reboot-hides-a-dropped-voter.md)
+- [A revocation was called refused, and held](bugs/refused-revocation-holds.md)
+- **Partly open:** [Apps were told of a removal before senders could leave a relay that was cut off](bugs/removal-is-told-before-senders-leave.md)
 - [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
 - [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
@@ -528,11 +567,17 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Keys and members
 
+- **Partly open:** [An add that an editor asked for offline never ended](bugs/offline-add-of-an-editor-never-ends.md)
+- **Partly open:** [An add that was taken back committed from a backup](bugs/refused-add-commits-from-a-backup.md)
+- [Past the allowance a device's name was dropped, and raising the allowance freed nobody](bugs/rename-past-the-allowance.md)
+- [A join that had waited undid a leave](bugs/stale-join-undoes-a-leave.md)
+- **Open:** [A join that 0.6 stored after a leave is refused after the upgrade](bugs/upgrade-refuses-a-fresh-waiting-join.md)
+- **Partly open:** [Running copies of a device that rotate its keys time out](bugs/rotating-copies-time-out.md)
 - **Partly open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
 - [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
 - [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
 - [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
-- **Partly open:** [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
+- [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
 - **Partly open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
 - **Partly open:** [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
 - [A member that was added again was told that it was none, when a cut healed](bugs/record-readded-told-no-member-at-heal.md)
@@ -567,7 +612,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A half-read directory turned a new device down](bugs/half-read-directory-turns-a-device-down.md)
 - [A revoked device's leave lapsed unreported](bugs/held-leave-dropped-by-revocation.md)
 - [A higher link passed for a member who had yet to sync](bugs/higher-link-passes-for-unsynced-member.md)
-- [A device that was named to be kept was revoked](bugs/kept-device-is-revoked.md)
+- **Partly open:** [A device that was named to be kept was revoked](bugs/kept-device-is-revoked.md)
 - [A leaver could not join by an open link](bugs/leaver-cannot-use-open-link.md)
 - [A link code that relays had refused passed for saved](bugs/link-code-is-dropped-past-the-allowance.md)
 - [A revocation that had taken effect waited for the allowance](bugs/met-revocation-waits-for-the-allowance.md)
@@ -586,6 +631,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
+- [A thousand links or versions at once froze a device](bugs/bursts-of-calls-freeze-a-device.md)
+- [A second change of token keys stalled a device](bugs/token-pauses-outlive-an-outage.md)
 - [A relay that reboots alone cannot pass on edits](bugs/lone-reboot-passes-no-edits.md)
 - [Large epochs and Welcomes could overflow a trunk](bugs/epochs-overflow-a-trunk.md)
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
@@ -599,7 +646,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
-- **Partly open:** [Where only one relay could store, two kinds of edit were not passed on](bugs/one-storing-relay-hides-edits.md)
+- [Where only one relay could store, two kinds of edit were not passed on](bugs/one-storing-relay-hides-edits.md)
 - [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
@@ -613,7 +660,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
 - **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
-- **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
+- [A worker that was frozen unwarned held the store](bugs/frozen-worker-holds-the-store.md)
 - [A liar could keep a sender on the old key by restarting its session](bugs/restarts-put-off-the-second-opinion.md)
 - [A rolling restart stops a node whose bucket's settings are unusable](bugs/restart-with-unusable-bucket-settings.md)
 - [After one repeated fetch, every page came twice](bugs/every-page-came-twice.md)
@@ -629,7 +676,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device stayed at a full relay, although two others had room again](bugs/devices-shun-relays-that-have-room.md)
 - [Calling for a sync often kept it from ending](bugs/frequent-syncs-never-end.md)
 - [A half cut-off owner stopped every add](bugs/half-cut-node-stops-all-adds.md)
-- **Partly open:** [A node whose disk hung kept fetching edits into memory](bugs/hung-disk-fills-memory.md)
+- [A node whose disk hung kept fetching edits into memory](bugs/hung-disk-fills-memory.md)
 - [Smaller transfers kept a large one from ever ending](bugs/interrupted-transfer-starves.md)
 - **Partly open:** [Beside two dead relays, one that had been full blocked syncs](bugs/once-full-relay-blocks-syncs.md)
 - [After one pause, a shard's five owners saved nothing more](bugs/owners-stay-collapsed.md)
@@ -660,7 +707,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - [Trimming stopped for good](bugs/trimming-stops.md)
-- **Open:** [A call for a made-up attachment never ends](bugs/made-up-attachment-is-awaited.md)
+- **Partly open:** [A call for a made-up attachment never ended](bugs/made-up-attachment-is-awaited.md)
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
@@ -680,13 +727,26 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A board was never trimmed again after about 1,500 crashes of nodes](bugs/old-board-never-trimmed.md)
 - [A removed attachment stayed for good on a quiet board](bugs/removed-attachment-stays-on-quiet-board.md)
 - [A snapshot of deleted content filled its group again](bugs/stale-draft-refills-a-group.md)
-- **Open:** [Under a small quota, a paste that does not fit keeps out every edit](bugs/paste-fills-a-small-quota.md)
-- **Partly open:** [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
+- [Under a small quota, a paste that does not fit kept out every edit](bugs/paste-fills-a-small-quota.md)
+- [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
 - [A connected writer was never asked about further boards](bugs/connected-writer-never-confirms-further-boards.md)
 - [Waiting edits kept a full space full](bugs/waiting-edits-keep-a-full-space-full.md)
 
 ### Operators and disks
 
+- **Partly open:** [Three of the operator's commands succeeded in vain](bugs/commands-that-passed-in-vain.md)
+- **Open:** [A new node knows nothing of its operator's endorsement](bugs/endorsement-forgotten-by-new-node.md)
+- [Three relays with failed buckets could not restart to take new ones](bugs/failed-buckets-block-their-remedy.md)
+- [A lost disk that was started with `--first-boot` answered for its votes](bugs/first-boot-on-a-lost-disk.md)
+- [A wrong file of 1 GiB made a command run out of memory](bugs/huge-settings-file-aborts.md)
+- **Partly open:** [A node took six hours to miss an object](bugs/lost-objects-go-unnoticed.md)
+- **Partly open:** [A node misread what its bucket said, and shared a folder with another federation](bugs/misread-answers-of-a-bucket.md)
+- [A folder from before a change of address passed for current](bugs/old-folder-meets-its-old-proof.md)
+- [A balancer's health check was refused](bugs/proxy-health-check-refused.md)
+- [A node signed a retired key's map with the new key](bugs/retired-key-gets-its-map-signed.md)
+- [A replaced machine took its relay's map back](bugs/sleeping-node-takes-the-map-back.md)
+- [Unblocked users counted towards the blocklist for good](bugs/unblocked-users-fill-the-list.md)
+- [A vouch for a restored disk could fork a group, and a failed start used a vouch up](bugs/vouch-for-a-restored-disk.md)
 - [A node misses a block if no sibling answers at its start](bugs/block-missed-when-no-sibling-answers.md)
 - [A move of shards lost a removed writer's saved edits](bugs/fixops-move-loses-removed-writers-edit.md)
 - [Moves and refills could erase every copy of a Welcome](bugs/manual-refills-lose-welcomes.md)
@@ -754,11 +814,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [One relay's lost object kept all others from catching up](bugs/one-lost-object-stops-every-operator.md)
 - [A node that returned dated old edits at its return](bugs/outage-makes-old-edits-look-new.md)
 - [A restart was called safe beside two stuck disks](bugs/restart-called-safe-beside-stuck-disks.md)
-- **Open:** [After all five relays are restored, a later board has no title](bugs/restored-relays-leave-a-board-untitled.md)
+- [After all five relays are restored, a later board has no title](bugs/restored-relays-leave-a-board-untitled.md)
 - **Partly open:** [Restored relays listed a version that was gone](bugs/restored-relays-list-a-version-that-is-gone.md)
 - **Partly open:** [A device could not hand its own join back to restored relays](bugs/restored-relays-strand-a-device-that-joined.md)
 - [A gateway that returned kept a retired key](bugs/returning-gateway-keeps-a-retired-key.md)
-- [A key rotation took a relay back to a machine that was gone](bugs/rotation-takes-the-map-back.md)
+- **Partly open:** [A key rotation took a relay back to a machine that was gone](bugs/rotation-takes-the-map-back.md)
 - **Open:** [A shard that moved back during its handover never voted again](bugs/shard-moved-back-never-votes.md)
 - [A token key that was dropped from old files stayed valid](bugs/token-key-dropped-from-old-files-stays-valid.md)
 - [Uploads to a slow bucket ran out of time together](bugs/uploads-to-a-slow-bucket-time-out-together.md)
@@ -767,7 +827,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The npm package
 
-- **Open:** [Two restores at once double text](bugs/two-restores-double-text.md)
+- [Destroying a subdocument's provider left the outer one `saved`](bugs/destroyed-subdocument-provider-leaves-saved.md)
+- **Partly open:** [In Node.js, a backup that was copied over its folder never opened](bugs/node-backup-over-its-folder.md)
+- **Open:** [The probe for `blob:` raises errors in the app's page](bugs/probe-worker-throws-into-the-page.md)
+- [A provider said `saved` before the device's disk had the edit](bugs/saved-before-the-disk-has-it.md)
+- **Partly open:** [Short visits never finished shredding](bugs/short-visits-never-shred.md)
+- [Small faults of the package](bugs/small-faults-of-the-package.md)
+- **Partly open:** [Two restores at once double text](bugs/two-restores-double-text.md)
 - [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
 - [A file from an iframe could not be attached](bugs/file-from-an-iframe-is-refused.md)
 - **Partly open:** [A viewer's cached copy counted as its edit](bugs/cached-copy-makes-viewer-refused.md)
@@ -777,7 +843,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An export under way made a provider synced too early](bugs/export-in-flight-fakes-synced.md)
 - [A crash of Firefox could lock a device for good](bugs/firefox-crash-locks-the-device-for-good.md)
 - **Partly open:** [An emoji that was inserted in halves differed for its author](bugs/half-an-emoji-differs-for-its-author.md)
-- **Open:** [`leave()` is refused for a copy that nobody has edited](bugs/leave-refused-for-an-unedited-copy.md)
+- [`leave()` is refused for a copy that nobody has edited](bugs/leave-refused-for-an-unedited-copy.md)
 - [The example could not move documents with undone text](bugs/move-in-fails-on-undone-text.md)
 - [The example refused the export of a board with history](bugs/move-in-refuses-own-export.md)
 - [A refused edit stayed in a synced document](bugs/no-reset-after-return-as-viewer.md)
@@ -792,10 +858,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Undoing a restore erased a paragraph in Lexical](bugs/undone-restore-empties-lexical-paragraph.md)
 - [Undoing a restore did not bring formats back](bugs/undone-restore-loses-formats.md)
 - [`whenSaved()` rejected after a saved document was destroyed](bugs/whensaved-rejects-after-teardown.md)
-- **Partly open:** [`whenSaved()` and `flush()` never ended while someone typed](bugs/whensaved-starves-while-typing.md)
+- [`whenSaved()` and `flush()` never ended while someone typed](bugs/whensaved-starves-while-typing.md)
 
 ### The whiteboard app
 
+- **Partly open:** [The app did not do what its pages said](bugs/app-broken-promises.md)
+- [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
+- **Partly open:** [A restore and the way back erased a shape that an Undo had brought back](bugs/restore-and-back-defeats-undo.md)
 - [Deleting an image never freed its attachment](bugs/app-deleted-image-stays.md)
 - [Three more ways to lose words or a picture in the app](bugs/fixweb-faults-in-the-apps-fixes.md)
 - [A viewer's edit was called saved, and other faults around refused work](bugs/clients-refused-work-in-the-package-and-app.md)
@@ -827,15 +896,17 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [The History panel restores what its user did not choose](bugs/history-panel.md)
 - [An Undo could bring back an older edit of version 0.3 over a later one](bugs/copy-ranks-with-a-later-edit.md)
 - ["Start again" erased a board that existed nowhere else](bugs/app-erases-an-only-copy.md)
-- **Partly open:** [A version's preview showed a grey box for good](bugs/app-preview-keeps-a-grey-box.md)
+- [A version's preview showed a grey box for good](bugs/app-preview-keeps-a-grey-box.md)
 - [`saveVersion` failed if another call began a sync](bugs/save-version-beside-another-sync.md)
-- **Partly open:** [A restore destroyed the last copy of later work](bugs/app-restore-ends-anothers-undo.md)
+- [A restore destroyed the last copy of later work](bugs/app-restore-ends-anothers-undo.md)
 - **Partly open:** [A restore made later members "Unnamed"](bugs/app-restore-takes-names-back.md)
-- **Partly open:** [A restore in the app wiped what others wrote meanwhile](bugs/app-restore-wipes-later-work.md)
+- [A restore in the app wiped what others wrote meanwhile](bugs/app-restore-wipes-later-work.md)
 - [A restored image turned into a placeholder](bugs/app-restored-image-is-freed.md)
 
 ### Tests and their checks
 
+- [No test reached the guard against another relay's orders](bugs/guard-on-orders-had-no-test.md)
+- [A failure of the quick start's test hung the whole suite](bugs/quick-start-test-hangs-the-suite.md)
 - [A seeded test of hostile messages, and what it found](bugs/hostile-messages.md)
 - [The simulator owed a sync less than the guarantees do](bugs/check-of-synced-too-weak.md)
 - [The lab reported saved edits as missing that the device held](bugs/lab-counts-only-events.md)
