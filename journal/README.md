@@ -217,6 +217,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Why the drill and the mixed releases failed](drill-and-mixed-releases-on-0.6.md)
 - [The checks after the last fixes of 0.6.0](checks-after-the-last-fixes-of-0.6.md)
 - [The testers of 0.7](testers-of-0.7.md)
+- [The later testers of 0.7](later-testers-of-0.7.md)
 - [What the fixes of 0.7 cost](what-the-fixes-of-0.7-cost.md)
 
 ## Trials with their code
@@ -658,7 +659,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
 - [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
-- **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
+- [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
 - [A worker that was frozen unwarned held the store](bugs/frozen-worker-holds-the-store.md)
 - [A liar could keep a sender on the old key by restarting its session](bugs/restarts-put-off-the-second-opinion.md)

@@ -2,6 +2,7 @@
 
 Seven model testers, who wrote none of the fixes, tried to make the real programs lose data or answer wrongly. Three had release 0.6.0 (230106d0), and four had builds with some of the fixes for 0.7.0.
 A find had to repeat on unchanged programs, and to pass with its trigger left out. Causes came from reading the code and from those controls.
+[Eight later testers](later-testers-of-0.7.md) have a page of their own.
 
 | Tester of | Code | Finds |
 |---|---|---|
@@ -85,7 +86,7 @@ Automatic versions, limits of seats in a recovery, the SDK's and the package's i
 
 ## The fixes in the package and the app
 
-Two finds came from shared ids for restores. Two were restored shapes that vanished in the app, and are fixed. [The fifth](bugs/leave-refused-for-an-unedited-copy.md) is open. These held:
+Two finds came from shared ids for restores. Two were restored shapes that vanished in the app, and are fixed. [The fifth](bugs/leave-refused-for-an-unedited-copy.md) was fixed later. These held:
 
 - 170 random restores of nested text, formats and embeds were right, with undo, export and import. So was one of 18 MB.
 - Ten stores of 0.6.0 opened in Node.js with their unsent work, both plain and encrypted.
@@ -141,14 +142,11 @@ No tester's report covers these later changes:
 
 ## Next steps
 
-The [known issues](../README.md#known-issues) come first, and each that has no test needs one. What follows are leads, and none is a confirmed bug.
+The [known issues](../README.md#known-issues) come first, and each that has no test needs one. What follows are leads, and none is a confirmed bug. Those that were settled have been taken out, and [the later testers have more](later-testers-of-0.7.md#leads).
 
 ### Seen once or twice
 
-- Past the allowance, `device rename` exited with 0, and another device did not see the name. Raising `user_bytes_per_month` freed nobody, since the debt is stored as time.
-- Dropping the app's "Download my copy" file on a board left out its notes.
-- A paste of 1.2 MB at 2 Mbit/s took 10 s to arrive, against 5.5 s on 0.6.0, and `synced` was false for 6 s. By reading, the app would then give up a restore.
-- After `connect()` and `remove()`, an edit in the same tick reached the removed member, on both releases. No promise is known to forbid that.
+- A paste of 1.2 MB at 2 Mbit/s took 10 s to arrive, against 5.5 s on 0.6.0, and `synced` was false for 6 s.
 - A viewer got a needless `reset` after a removal.
 - In Firefox, a download that did not fit left 3 MB of a quota of 20.
 - With two relays half cut off, single commands took up to 35 s on an overloaded machine.
@@ -157,12 +155,11 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 ### Seen only in the simulator
 
-- `a_starved_node_signs_no_receipt_that_covers_nothing` failed for some commits with `TESSELLATE_SIM_FOUND_ALONE=1`. It passes again only since timing shifted, and is not traced.
+- `a_starved_node_signs_no_receipt_that_covers_nothing` failed for some commits with `TESSELLATE_SIM_FOUND_ALONE=1`. Its ratio also counts receipts from after the nodes have stopped counting as starved, so it needs replacing.
 - Seeds 181029571, 182007889 and 906007973 are not traced. 1,709 fresh seeds passed, 509 of them with liars, but not on the final code.
 
 ### From reading
 
-- A revocation may be called refused and still take effect (`send_revocation`, read on 0.6.0).
 - The package's `saved` does not wait for another's unsaved copy of preloaded content.
 - Operators' commands ignore the lasting name, which has no trunk port. With a file that names no living node, they fail until it is merged.
 
@@ -170,11 +167,11 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 | Part | To build | To test |
 |---|---|---|
-| Access | Apps have no call for `accept_newest_rules`, so a device that never returns keeps its group under version 4. | Devices of both releases while a group takes up version 5, concurrent revocations with `--keep`, pardons after restarts, and anything past the monthly allowance |
-| Deleted content | Renew soon after a deletion while a link is open, and tell admins which absent writer holds up trimming. | An offline edit and then an offline add, now that an add waits for more |
-| Versions | Bind deletions to admins, object to a wrong snapshot automatically, and hold files that were named early. | `saveVersion` beside another call, a removal that races a restore, and a former member's objection after a move |
+| Access | Apps have no call for `accept_newest_rules`, so a device that never returns keeps its group under version 4. | Pardons after restarts, and raised allowances on the real programs |
+| Deleted content | Tell admins which absent writer holds up trimming. | An offline edit and then an offline add, now that an add waits for more |
+| Versions | Bind deletions to admins. | `saveVersion` beside another call |
 | Unsaved work | | A rebuild while an edit waits for its copy, and a store of 0.6 with a closed gate |
-| Syncing | Have witnesses sign the federation's features, and leave a relay that drops promises. | Many more fresh seeds, and the order in which a device tries relays |
-| The package | Read a board without storing it. | Tiptap, BlockNote, Lexical's links, typing during a restore, two providers with subdocuments, `whenLoaded` offline, and Firefox with a broken list and a full quota |
-| Overload | Report slow disks to devices. | The whole peak, and the cases of overload three times each on the final code |
-| Operators | Sign again at each rotation, and bound what one relay stores at another. | `--first-boot`, bind mounts, and two federations at one bucket's URL |
+| Syncing | Leave a relay that drops promises. | Many more fresh seeds, and the order in which a device tries relays |
+| The package | Read a board without storing it. | Two providers with subdocuments, and Firefox with a broken list and a full quota |
+| Overload | | The whole peak, and the cases of overload three times each on the final code |
+| Operators | Sign again at each rotation, and bound what one relay stores at another. | Bind mounts as buckets |

@@ -6,6 +6,6 @@
 
 **Cause.** A failure in its set-up skipped the clean-up.
 
-**Fix.** The clean-up covers the set-up too (commit fe1dbf21).
+**Fix.** The set-up now runs in a hook, so the clean-up follows it (commit fe1dbf21).
 
 **Test.** The fix is in `web/tests/quick-start.test.ts` itself, and no test makes its set-up fail.
