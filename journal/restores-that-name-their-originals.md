@@ -28,3 +28,9 @@ Four of 400 histories of the app's store doubled letters with the first form, an
 - The app marks the restore as its own transaction, and Yjs then kept its cached positions, so the next keystroke split an emoji.
 
 One of 60 histories with Tiptap's binding, seed 54, shows words in another order after the undo of a restore. That is a fault of Yjs's undo, which needs no restore: delete "abcd" from a nested text, undo, make it "abXcdZ", delete the text and undo, and it reads "abZXcd". With copies at the start of their gap those 60 passed, so their new place may meet it more often.
+
+## What a tester broke
+
+The provider's dropping of doubles, described above, is undone and kept as [a patch](dropping-doubled-copies.patch). It assumed that two copies of one original are always one too many, but a restore keeps letters by how they read, and so [reuses a copy for other words](bugs/second-restore-drops-words.md). The random histories missed that because their letters are unique. Doubled text is better than lost text.
+
+The app's restores note such copies, so the app trusts only those restores. After one by the command line or release 0.6, an Undo doubles words.

@@ -164,12 +164,12 @@ test(
 test('words stand that are typed into a text just as a restore deletes it', async () => {
   const { all, ada, bo, restore, shows, first } = await withVersions();
   write(bo, 'Later');
-  bo.link('moved', 'new');
+  bo.step(() => bo.store.write([{ id: 'new', before: {}, after: { fontSize: 36 } }]));
   meet(all);
   bo.type(5, 0, 'Last', 'new');
   await restore(ada, first);
   shows('Last', 'new');
-  assert.equal(ada.store.read().get('new')?.link, 'moved');
+  assert.equal(ada.store.read().get('new')?.fontSize, 36);
 });
 
 test('Undo takes back one’s own restore first, and no deletion of others’ comes back with that', async () => {
@@ -184,6 +184,117 @@ test('Undo takes back one’s own restore first, and no deletion of others’ co
   shows('XY😀cd');
   shows('Later', 'new');
   ada.undo();
+  shows(FIRST);
+});
+
+test('a text that a restore deletes leaves no link for guests', async () => {
+  const { ada, restore, first } = await withVersions();
+  ada.step(() =>
+    ada.store.write([{ id: 'new', after: { type: 'text', originalText: 'Hi', link: 'secret' } }]),
+  );
+  ada.link('secret too', 'new');
+  await restore(ada, first);
+  assert.doesNotMatch(
+    JSON.stringify([ada.shared.getMap('shapes'), ada.shared.getArray('changes')]),
+    /secret/,
+  );
+});
+
+const PAYMENTS = 'Pay Ann 100\nPay Bob 200';
+
+test('a second restore brings back words and items that repeat', async () => {
+  const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+  await new Promise((resolve) => provider.once('synced', resolve));
+  const [text, list] = [provider.doc.getText('text'), provider.doc.getArray('list')];
+  text.insert(0, PAYMENTS);
+  list.push([5, 7, 5, 9]);
+  await provider.whenSaved();
+  const id = await provider.board.saveVersion('Whole');
+  for (const [letters, items] of [
+    [PAYMENTS.length, 4],
+    [12, 2],
+  ] as const) {
+    text.delete(0, letters);
+    text.insert(text.length, ' today');
+    list.delete(0, items);
+    list.push([1]);
+    await provider.whenSaved();
+    await provider.restoreVersion(id);
+    await provider.whenSaved();
+    assert.deepEqual([text.toJSON(), list.toJSON()], [PAYMENTS, [5, 7, 5, 9]]);
+  }
+});
+
+test('words that repeat outlast a restore among copies, and each Undo after it', async () => {
+  for (const isByUndo of [true, false]) {
+    const { ada, save, restore, shows } = await withVersions();
+    ada.type(0, FIRST.length, PAYMENTS);
+    const id = await save(ada);
+    ada.type(0, PAYMENTS.length, '');
+    if (isByUndo) ada.undo();
+    else await restore(ada, id);
+    ada.type(0, 12, '');
+    ada.type(11, 0, ' today');
+    await restore(ada, id);
+    shows(PAYMENTS);
+    ada.type(0, PAYMENTS.length, '');
+    ada.undo();
+    shows(PAYMENTS);
+    ada.undo();
+    shows('Pay Bob 200 today');
+  }
+});
+
+test('Undo and Redo of a restore keep the words that were there before and after it', async () => {
+  for (const isByUndo of [true, false]) {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    ada.delete();
+    if (isByUndo) ada.undo();
+    else await restore(ada, first);
+    meet(all);
+    bo.type(FIRST.length, 0, 'Z');
+    bo.type(0, 0, 'X');
+    meet(all);
+    await restore(ada, first);
+    shows(FIRST);
+    ada.undo();
+    shows(`X${FIRST}Z`);
+    ada.redo();
+    shows(FIRST);
+  }
+});
+
+test('Undo of a restore keeps the words that their deleter has brought back too', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  bo.type(0, 0, 'X');
+  bo.delete();
+  meet(all);
+  await restore(ada, first);
+  meet(all);
+  for (const member of [bo, ada]) {
+    member.undo();
+    shows(`X${FIRST}`);
+  }
+});
+
+test('Undo leaves out restored words that another has replaced', { todo: 'a known issue' }, async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  bo.delete();
+  meet(all);
+  await restore(ada, first);
+  ada.type(4, 2, 'XY');
+  meet(all);
+  bo.undo();
+  shows('ab😀XY');
+});
+
+test('Undo does not double what another program has restored', { todo: 'a known issue' }, async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  bo.type(4, 2, '');
+  meet(all);
+  await restore(ada, first, (doc, _, update) => Y.applyUpdate(doc, update));
+  meet(all);
+  bo.undo();
   shows(FIRST);
 });
 

@@ -88,34 +88,73 @@ export function noteRestoredLetters(doc: Y.Doc, pairs: [original: Y.ID, copy: Y.
   );
 }
 
+/**
+ * A restore keeps letters by how they read, so an earlier copy may now stand for other words than those it was made of.
+ * Where the restore has copied those again, the earlier copy counts as newly typed. Only a restore that was looked over
+ * like this is trusted to name its originals.
+ */
+export function noteRestore(transaction: Y.Transaction): void {
+  const { doc, beforeState } = transaction;
+  const made = [...doc.store.clients.keys()]
+    .filter((client) => !beforeState.has(client) && client !== doc.clientID)
+    .map((client): Run => [client, 0, Y.getState(doc.store, client)]);
+  if (made.length === 0) return;
+  entriesIn(doc, 'words').push(made.map(([client]) => [client]));
+  const shown = traceShown(transaction, stillCopies(doc, [...restoredBeside(doc, made), ...copiesIn(doc)]));
+  const fresh = shown.filter(({ made }) => !beforeState.has(made[0]));
+  const reused = shown
+    .filter(({ made }) => beforeState.has(made[0]))
+    .flatMap((copy) => fresh.flatMap(({ of }) => copyOf(of, copy)));
+  if (reused.length > 0) entriesIn(doc, 'words').push(runsIn(setOf(reused)));
+}
+
+function copyOf(run: Run, { of, made }: Copy): Run[] {
+  const part = overlap(of, run);
+  return part ? [moved(part, of, made)] : [];
+}
+
+/** Leaves out the letters that a restore has reused for other words. */
+function stillCopies(doc: Y.Doc, copies: Copy[]): Copy[] {
+  const reused = numbersIn<Run>(doc, 'words', 3);
+  return copies.flatMap((copy) =>
+    reused
+      .reduce(without, [copy.made])
+      .map((made) => ({ ...copy, of: moved(made, copy.made, copy.of), made })),
+  );
+}
+
+const shownWords = (transaction: Y.Transaction, run: Run) =>
+  wordsIn(transaction, run).filter(({ deleted }) => !deleted);
+
+const traceShown = (transaction: Y.Transaction, copies: Copy[]): Traced[] =>
+  copies
+    .flatMap(({ made }) => runsIn(setOf(shownWords(transaction, made).map(runOf))))
+    .flatMap((run) => traceBack(run, copies));
+
 export const countCopies = (doc: Y.Doc): number =>
   KINDS.reduce((sum, kind) => sum + entriesIn(doc, kind).length, 0);
 
 /** The runs, with all that is the same letter or change by anyone's Undo, or by one of these restores. */
 export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[] {
-  const copies = [...KINDS.flatMap((kind) => notedIn(doc, kind)), ...byRestores];
+  const copies = stillCopies(doc, [...KINDS.flatMap((kind) => notedIn(doc, kind)), ...byRestores]);
   const found = [...runs, ...runs.flatMap((run) => traceBack(run, copies)).map(({ of }) => of)];
   const copied: Run[] = [];
   for (let fresh = found; fresh.length > 0; copied.push(...fresh)) {
-    const next = copies.flatMap(({ of, made }) =>
-      fresh
-        .map((run) => overlap(of, run))
-        .filter((part) => !!part)
-        .map((part) => moved(part, of, made)),
-    );
+    const next = copies.flatMap((copy) => fresh.flatMap((run) => copyOf(run, copy)));
     fresh = copied.reduce(without, runsIn(setOf(next)));
   }
   return [...runs, ...copied];
 }
 
-/** What restores have copied in the texts and arrays that these runs are in. */
+/** What the app's restores have copied in the texts and arrays that these runs are in. */
 export function restoredBeside(doc: Y.Doc, runs: Run[]): Copy[] {
   const named = restoredCopies(doc).map(({ original, copy, length }): Copy => ({
     of: [original.client, original.clock, length],
     made: [copy.client, copy.clock, length],
     isByRestore: true,
   }));
-  const all = [...named, ...copiesIn(doc, true)];
+  const trusted = new Set(numbersIn<[number]>(doc, 'words', 1).flat());
+  const all = [...named.filter(({ made }) => trusted.has(made[0])), ...copiesIn(doc, true)];
   const parents = new Set<unknown>();
   for (const [client, start, length] of all.length > 0 ? runs : []) {
     for (let clock = start; clock < start + length;) {
@@ -160,30 +199,29 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   // All rank the copies alike. The longest wins, since a copy sits where its first letter was. A copy of a copy ranks
   // as that did, or two editors who had heard of different ones could each delete the one that the other kept.
   // What came by more restores wins, since somebody's deletion may yet take the other.
-  const copies = [...byRestores, ...undone.toSorted((a, b) => b.made[2] - a.made[2])];
+  const copies = stillCopies(doc, [...byRestores, ...undone.toSorted((a, b) => b.made[2] - a.made[2])]);
   const countRestores = ({ through }: Traced) => through.filter(({ isByRestore }) => isByRestore).length;
+  const isRestored = ({ through }: Traced) => !!through.at(-1)?.isByRestore;
   const ranks = new Map(copies.map((copy, at) => [copy, at]));
   const byRank = (a: Traced, b: Traced) => {
     const fork = a.through.findIndex((copy, at) => copy !== b.through[at]);
     const rankOf = ({ through }: Traced) => ranks.get(through[fork] as Copy) ?? -1;
-    return countRestores(b) - countRestores(a) || rankOf(a) - rankOf(b);
+    return (
+      Number(isRestored(b)) - Number(isRestored(a)) ||
+      countRestores(b) - countRestores(a) ||
+      rankOf(a) - rankOf(b)
+    );
   };
   doc.transact((transaction) => {
-    const shown = (run: Run) => wordsIn(transaction, run).filter(({ deleted }) => !deleted);
-    const trace = (copies: Copy[]) =>
-      copies
-        .flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf))))
-        .flatMap((run) => traceBack(run, copies));
-    const drop = ({ of, made }: Copy, letters: Run[]) => {
-      for (const run of letters) {
-        const part = overlap(of, run);
-        if (part) deleteItems(transaction, shown(moved(part, of, made)));
-      }
+    const drop = (copy: Copy, letters: Run[]) => {
+      for (const part of letters.flatMap((run) => copyOf(run, copy)))
+        deleteItems(transaction, shownWords(transaction, part));
     };
-    for (const copy of trace(undone)) drop(copy, deleted);
+    for (const copy of traceShown(transaction, stillCopies(doc, undone))) drop(copy, deleted);
     const settled: Run[] = [];
-    for (const copy of trace(copies).sort(byRank)) {
-      drop(copy, settled);
+    for (const copy of traceShown(transaction, copies).sort(byRank)) {
+      // Of two restores at once either may yet be undone.
+      if (!isRestored(copy)) drop(copy, settled);
       settled.push(copy.of);
     }
   });
@@ -209,15 +247,16 @@ function copiesIn(doc: Y.Doc, byRestores = false): Copy[] {
   return copies;
 }
 
+/** An entry's length says what it is. */
+function numbersIn<T extends readonly unknown[]>(doc: Y.Doc, kind: Kind, length: T['length']): T[] {
+  const isEntry = (value: unknown): value is T =>
+    Array.isArray(value) && value.length === length && value.every((n) => Number.isInteger(n) && n >= 0);
+  return entriesIn(doc, kind).toArray().filter(isEntry);
+}
+
 /** Those that the document has, oldest first. */
 function notedIn(doc: Y.Doc, kind: Kind, isByRestore = false): Copy[] {
-  const isEntry = (value: unknown): value is Entry =>
-    Array.isArray(value) &&
-    value.length === (isByRestore ? 6 : 5) &&
-    value.every((n) => Number.isInteger(n) && n >= 0);
-  return entriesIn(doc, kind)
-    .toArray()
-    .filter(isEntry)
+  return numbersIn<Entry>(doc, kind, isByRestore ? 6 : 5)
     .filter(([, , length, client, clock]) => length > 0 && clock + length <= Y.getState(doc.store, client))
     .map(([client, clock, length, copyClient, copyClock]) => ({
       of: [client, clock, length],

@@ -3,7 +3,7 @@
 import * as Y from 'yjs';
 
 import { noteDeletedWords } from './deleted-words';
-import { type Run, deleteItems, itemsIn, runOf, runsIn, setOf } from './letter-runs';
+import { type Run, deleteItems, itemsIn, runOf, runsIn, setOf, without } from './letter-runs';
 import { copiesOf, countCopies, noteRestored, restoredBeside } from './restored';
 
 type Step = Y.UndoManager['undoStack'][number];
@@ -14,6 +14,7 @@ export const RESTORING = Symbol('restoring');
 export class UndoHistory extends Y.UndoManager {
   /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
   private readonly takenBack = new Map<Step, Run[]>();
+  private readonly afterRestore = new WeakMap<Step, Map<number, number>>();
   private copiesSeen = 0;
 
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
@@ -21,6 +22,10 @@ export class UndoHistory extends Y.UndoManager {
     noteRestored(this);
     noteDeletedWords(this, this.takenBack);
     this.addTrackedOrigin(RESTORING);
+    this.on('stack-item-added', ({ stackItem, origin }) => {
+      if (origin === RESTORING)
+        this.afterRestore.set(stackItem, Y.decodeStateVector(Y.encodeStateVector(this.doc)));
+    });
     for (const event of ['beforeTransaction', 'afterTransaction'] as const)
       this.doc.on(event, ({ origin }: Y.Transaction) => origin === RESTORING && this.stopCapturing());
     this.doc.on('beforeTransaction', (transaction) => {
@@ -55,6 +60,23 @@ export class UndoHistory extends Y.UndoManager {
     });
   }
 
+  /** Yjs knows only of the copies that this page's own Undo has made. */
+  private toTakeBack(step: Step): Run[] {
+    const [made, known] = [runsIn(step.insertions), this.afterRestore.get(step)];
+    // Yjs would not bring back what counts as both made and deleted by the step.
+    const copies = runsIn(step.deletions).reduce(without, this.withCopies(made));
+    // What others have brought back since a restore no longer depends on it.
+    const byOthers = copies.filter(
+      ([client, clock, length]) =>
+        known && client !== this.doc.clientID && clock + length > (known.get(client) ?? 0),
+    );
+    return this.withCopies(byOthers).reduce(without, [...made, ...copies]);
+  }
+
+  private withCopies(runs: Run[]): Run[] {
+    return copiesOf(this.doc, runs, restoredBeside(this.doc, runs));
+  }
+
   /** Yjs would go on past a step that others have overridden, and take back one that the user did not mean. */
   private takeOneStep(steps: Step[], take: () => Step | null): Step | null {
     // One that took back all that it made, as an escaped arrow does, is no step to the user.
@@ -62,13 +84,15 @@ export class UndoHistory extends Y.UndoManager {
     const older = steps.splice(0, Math.max(last, 0));
     steps.splice(1);
     const [step] = steps;
-    // Yjs knows only of the copies that this page's own Undo has made.
-    const made = step ? runsIn(step.insertions) : [];
-    if (step) step.insertions = setOf(copiesOf(this.doc, made, restoredBeside(this.doc, made)));
+    if (step) step.insertions = setOf(this.toTakeBack(step));
     const taken = take();
     if (step) this.takenBack.delete(step);
     const reverse = (steps === this.undoStack ? this.redoStack : this.undoStack).at(-1);
-    if (taken && reverse) this.takenBack.set(reverse, runsIn(taken.insertions));
+    if (taken && reverse) {
+      // A restore can replace one copy of a letter by another, and then its Undo has not taken that letter back.
+      const returned = this.withCopies(runsIn(reverse.insertions));
+      this.takenBack.set(reverse, returned.reduce(without, runsIn(taken.insertions)));
+    }
     steps.unshift(...older);
     this.stopCapturing();
     // Yjs reported nothing, or stacks without the older steps.

@@ -10,7 +10,6 @@ import { TessellateError, errorOf } from './errors.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { DoubledCopies } from './restored-copies.js';
 import { StrandedSubdocuments, type Subdocuments, giveOwnClientId, watchersOf } from './subdocuments.js';
 import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
@@ -69,7 +68,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   /** Set if another provider has made this one for a subdocument. */
   private readonly outer: SyncedSubdocuments | undefined;
   private readonly undoneOrder: UndoneOrder;
-  private readonly doubledCopies: DoubledCopies;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
   /** Restores take turns, since two that start from one state would both insert what it lacks. */
@@ -101,8 +99,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
     this.undoneOrder = new UndoneOrder(doc, this);
-    // Until it is synced, the undoing of one of the restores may still be on its way.
-    this.doubledCopies = new DoubledCopies(doc, () => this.synced && this.writable);
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
       outermost: subdocs ? this.board.id : makers.get(options)?.board,
       receive: (message, before) => this.receive(message, before),
@@ -274,7 +270,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.courier.hasGivenUp && !this.doc.isDestroyed && !this.outer)
       for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
-    this.doubledCopies.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
@@ -361,7 +356,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.toldSaveState !== toldSaveState) this.outer?.handleSaveState(this);
     // A document that cannot be encoded, or a client that has closed, is reported elsewhere.
     if (this.synced && this.undoneOrder.isDue) this.checkOrder().catch(() => undefined);
-    this.doubledCopies.dropSoon();
 
     if (this.status !== status) this.emit('status', [{ status: this.status }]);
     if (this.cutOff !== cutOff) this.emit('cut-off', [this.cutOff]);

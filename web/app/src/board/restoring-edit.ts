@@ -5,7 +5,7 @@ import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { deleteItems, itemsIn, keyOf, lettersOf, runsIn, setOf } from '../letter-runs';
-import { noteRestoredLetters } from '../restored';
+import { noteRestore, noteRestoredLetters } from '../restored';
 import { RESTORING } from '../undo-history';
 import { Deletions, runsOf, shownIn } from '../whiteboard/deletions';
 import { madeShapes, parseKey } from '../whiteboard/made-shapes';
@@ -23,8 +23,9 @@ export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array): vo
     dropDeletions(transaction, version);
     keepErased(doc, erased);
     keepPlacesOfTexts(transaction, shapes);
-    for (const name of ['restored', 'restored-changes']) putBack(transaction, name, () => true);
+    for (const name of ['restored', 'restored-changes']) putBack(transaction, name, (entry) => [entry]);
     noteDistantCopies(transaction, version);
+    noteRestore(transaction);
     // This page frees those that no shape needs, as after a deletion.
     for (const [key, image] of images)
       if (!doc.getMap('images').has(key)) doc.getMap('images').set(key, image);
@@ -81,11 +82,19 @@ function keepPlacesOfTexts(transaction: Y.Transaction, before: Map<string, unkno
   for (const [key, shape] of before) {
     const { id } = parseKey(key);
     if (made.has(id) || (shape as Properties | null)?.originalText !== '') continue;
-    transaction.doc.getMap('shapes').set(key, shape);
+    transaction.doc.getMap('shapes').set(key, withoutContent(shape));
     texts.add(id);
   }
-  putBack(transaction, 'changes', (change) => Array.isArray(change) && texts.has(change[0]));
+  putBack(transaction, 'changes', (change) =>
+    Array.isArray(change) && texts.has(change[0]) ? [change.with(1, withoutContent(change[1]))] : [],
+  );
 }
+
+/** Guests can read a place that is kept. */
+const withoutContent = (properties: unknown) =>
+  Object.fromEntries(
+    Object.entries(properties ?? {}).filter(([key]) => key !== 'link' && key !== 'customData'),
+  );
 
 /** A copy among earlier copies cannot lie beside its original, and so does not name it. */
 function noteDistantCopies({ doc, changed, beforeState }: Y.Transaction, version: Y.Doc): void {
@@ -107,12 +116,12 @@ function noteDistantCopies({ doc, changed, beforeState }: Y.Transaction, version
   noteRestoredLetters(doc, pairs);
 }
 
-/** Appends again those entries of an array that the transaction has deleted. */
-function putBack(transaction: Y.Transaction, name: string, isWanted: (entry: unknown) => boolean): void {
+/** Appends what is to be kept of each entry of an array that the transaction has deleted. */
+function putBack(transaction: Y.Transaction, name: string, keep: (entry: unknown) => unknown[]): void {
   const [array, deleted] = [transaction.doc.getArray(name), setOf(runsIn(transaction.deleteSet))];
   const entries: unknown[] = [];
   for (let item = array._start; item; item = item.right)
     if (Y.isDeleted(deleted, item.id))
-      for (const entry of item.content.getContent()) if (isWanted(entry)) entries.push(entry);
+      for (const entry of item.content.getContent()) entries.push(...keep(entry));
   if (entries.length > 0) array.push(entries);
 }
