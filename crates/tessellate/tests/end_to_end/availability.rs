@@ -301,6 +301,12 @@ fn a_command_names_the_relay_whose_claim_its_board_lacks() {
     relays.cluster.nodes[1].config.limits = Default::default();
     relays.node(1).save().unwrap();
     relays.restart([1]);
-    eventually(|| bob.board(&group).as_object().unwrap().len() == 40);
+    // The claim stands until repair has made it good.
+    eventually(|| {
+        let shown = bob.run(&show);
+        assert_eq!(shown.code, Some(if shown.stderr.contains("alone says") { 3 } else { 0 }), "{shown:?}");
+        shown.code == Some(0) && (0..40).all(|key| shown.stdout.contains(&format!("\"{key}\":")))
+    });
+    assert_eq!(bob.board(&group).as_object().unwrap().len(), 40);
     assert!(!bob.run(&show).stderr.contains("alone says"));
 }
