@@ -834,7 +834,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A provider said `saved` before the device's disk had the edit](bugs/saved-before-the-disk-has-it.md)
 - **Partly open:** [Short visits never finished shredding](bugs/short-visits-never-shred.md)
 - [Small faults of the package](bugs/small-faults-of-the-package.md)
-- **Partly open:** [Two restores at once double text](bugs/two-restores-double-text.md)
+- **Open:** [Two restores at once double text](bugs/two-restores-double-text.md)
 - [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
 - [A file from an iframe could not be attached](bugs/file-from-an-iframe-is-refused.md)
 - **Partly open:** [A viewer's cached copy counted as its edit](bugs/cached-copy-makes-viewer-refused.md)
@@ -864,8 +864,12 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### The whiteboard app
 
 - **Partly open:** [The app did not do what its pages said](bugs/app-broken-promises.md)
-- [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
+- **Partly open:** [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
 - **Partly open:** [A restore and the way back erased a shape that an Undo had brought back](bugs/restore-and-back-defeats-undo.md)
+- [A restore left a text's link for guests](bugs/restore-leaves-links-for-guests.md)
+- [A second restore dropped words](bugs/second-restore-drops-words.md)
+- [Undo of a restore wiped words](bugs/undo-of-restore-wipes-words.md)
+- **Open:** [Undo after a restore brings back replaced words](bugs/undo-after-restore-revives-replaced-words.md)
 - [Deleting an image never freed its attachment](bugs/app-deleted-image-stays.md)
 - [Three more ways to lose words or a picture in the app](bugs/fixweb-faults-in-the-apps-fixes.md)
 - [A viewer's edit was called saved, and other faults around refused work](bugs/clients-refused-work-in-the-package-and-app.md)

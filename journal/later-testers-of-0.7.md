@@ -13,7 +13,7 @@ Eight more model testers had builds from 290c7358 onwards, under the same rules 
 | The fixes of snapshots | 53958397 | 3 |
 | The fixes of syncing and the package | 769da979 | 2 |
 
-Four fixes made worse bugs than they mended, and were undone: [gathering without a vouch](bugs/reboot-hides-a-dropped-voter.md), [a node that keeps its own map](bugs/sleeping-node-takes-the-map-back.md), [an assent without the value](bugs/blind-assent-seats-a-revoked-device.md) and [newer rules after a month](bugs/month-away-cannot-revoke.md).
+Five fixes made worse bugs than they mended, and were undone: [dropping doubled copies](bugs/second-restore-drops-words.md), [gathering without a vouch](bugs/reboot-hides-a-dropped-voter.md), [a node that keeps its own map](bugs/sleeping-node-takes-the-map-back.md), [an assent without the value](bugs/blind-assent-seats-a-revoked-device.md) and [newer rules after a month](bugs/month-away-cannot-revoke.md).
 
 **None of them had the commits after 769da979.** Those include prompt renewals beside a link, the reserve for small edits, and the end of a wait for an unknown attachment.
 
@@ -84,6 +84,8 @@ Models that had not written the changes judged these by reading. A test that onl
 | `a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed` | No. | **No.** It no longer covers a board with no edit that names the file. |
 | "may not run a worker from memory" | No. | It is stricter for saving, but **no longer** plays a worker's restart from the server after a freeze. |
 | Two restores in `deletion-model.test.ts` | Yes, they asserted that later words are dropped. | **Not quite.** A Redo with later words is no longer checked. |
+| "words stand that are typed into a text…" | Yes, it demanded the link that [leaked to guests](bugs/restore-leaves-links-for-guests.md). | Yes. It checks another property in the same way, and a new test forbids the link. |
+| "two restores at once bring text back once" | No, its fix [was undone](bugs/second-restore-drops-words.md). | It demands the same, and is expected to fail. |
 | Two tests of the History panel | No, but they would now race. | Nearly. One calls a button's handler, and one of its waits now checks nothing. |
 | `a_slow_reader_is_not_synced_…`, `leavers.rs`, the frozen tab under load and the browser's quota | They were too loose. | They are stricter. |
 | `run_refusing`, `restore_after`, `keeping.rs` and Lexical's set-up | No. | Yes. |
