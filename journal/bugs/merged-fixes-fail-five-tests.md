@@ -9,6 +9,13 @@
 | `what_a_member_has_stored_at_another_relay_counts_against_the_quota` | A count is 0 where 1 is expected. | It passes at 3c75c291. Both 07ee6469 and 511e65e9 change the quota. |
 | The two viewer tests of `overlaps.rs` | The viewer never sees the second edit. | They pass at 3c75c291. The suspect is 511e65e9. |
 
-**Cause.** None is traced. Each fix's author ran only part of the suites after the last rebase.
+**Cause.** Only the first is traced. Each fix's author ran only part of the suites after the last rebase.
 
 `a_command_names_the_relay_whose_claim_its_board_lacks` also failed once, since its last wait took exit code 3 for a failure while repair still ran. 7287e2b4 changes that wait. It has not been run, and needs a second reader.
+
+## The two seeds
+
+- In seed 15, round 6 voided the right round 5 before relay 2 had trimmed by it. That trim skipped reinstatement, and dropped the notices that name the wrong release.
+- In seed 5, a viewer's automatic objection started a round from a wrong snapshot. `Offers::earliest` then preferred that to the right, earlier one, which an older round had voided.
+
+[A patch](merged-fixes-fail-five-tests.patch) that is not applied makes the unchanged test pass. Neither seed was traced again, so timing alone may explain that. Its change to `rounds.rs` needs review, since it might choose an old wrong snapshot once the right one is erased.
