@@ -219,8 +219,8 @@ fn with_quota() -> Arena {
     arena(Limits { group_stored_bytes: 4 << 20, ..Limits::default() })
 }
 
-fn refusals_of_an_edit(arena: &mut Arena) -> Vec<Refusal> {
-    let edit = arena.record(arena.board(), Kind::Edit, 0, b"edit");
+fn refusals_of_an_edit(arena: &mut Arena, bytes: usize) -> Vec<Refusal> {
+    let edit = arena.record(arena.board(), Kind::Edit, 0, &vec![1; bytes]);
     arena.submit(arena.board(), [edit]);
     arena.rest();
     arena.refusals(arena.client)
@@ -254,16 +254,22 @@ fn a_relay_cannot_fill_a_groups_quota() {
     let messages = submissions.collect();
     arena.tell(node(0, 0), &PeerMessage::Up(LinkFrame { link: 1, sequence: 0, messages }));
     arena.rest();
-    assert_eq!(refusals_of_an_edit(&mut arena), []);
+    assert_eq!(refusals_of_an_edit(&mut arena, 8 << 10), []);
 }
 
 #[test]
 fn what_a_member_has_stored_at_another_relay_counts_against_the_quota() {
-    for (records, is_refused) in [(2_700, false), (3_900, true)] {
+    // Edits have an eighth past the quota. Those under 8 KiB have a reserve, which ends 1 MiB later.
+    let cases = [(2_700, 8 << 10, false), (3_900, 8 << 10, true), (2_700, 4, false), (4_600, 4, true)];
+    for (records, bytes, is_refused) in cases {
         let mut arena = with_quota();
         let board = arena.board();
         flood(&mut arena, board, |arena| arena.record(board, Kind::Edit, 0, &[1; 1_300]), records);
-        assert_eq!(refusals_of_an_edit(&mut arena).len(), usize::from(is_refused));
+        assert_eq!(
+            refusals_of_an_edit(&mut arena, bytes).len(),
+            usize::from(is_refused),
+            "{records}, {bytes}"
+        );
     }
 }
 
