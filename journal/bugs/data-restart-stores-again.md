@@ -12,6 +12,7 @@ A model tester of 6dba9c2 found it, while testing data and storage. With three r
 
 **Small edits.** A stamp for each would cost a second row for every keystroke. So an edit gets one only while its relay is alone, which is when unsaved edits pile up. Edits that were sent as one record share a stamp, and are merged the same way after a restart.
 `one_relay_stores_half_a_minutes_edits_once_although_their_author_restarts` shows that.
+At first the stamps also kept edits apart at a relay that had never been sent them, so a backlog went there keystroke by keystroke. Two viewer tests of `overlaps.rs` rely on a merged record there, and failed. A stamp now names its relays, and only those are spared the merged copy.
 If the author restarts only 5 s after the outage began, the relay still takes one more record. We have not traced why, and `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` is still expected to fail.
 
 **What remains.** Such chunks still go up again. Unsaved work is stored again after a new epoch, since it must be sealed under the new key. So is a small edit whose author restarts before receipts that could have come. `relays_store_an_edit_once_whose_author_restarts_before_its_receipts` is expected to fail. The copies go with the next trim.

@@ -10,7 +10,7 @@ use tessellate_wire::device::Stub;
 use tessellate_wire::limits::{SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
+use tessellate_wire::{BlobId, Hash, RelayId, RelaySet, StreamId, Time, Topic, encode};
 
 use crate::context::{Context, Core};
 use crate::fragment::Fragment;
@@ -101,8 +101,19 @@ pub(super) struct Entry {
     pub has_holder_rows: bool,
     /// Of a record that has been sent, for after a restart. Relays recognise only the same bytes.
     pub stamp: Option<SealStamp>,
+    /// The relays that were the own one while the record had that stamp.
+    pub offered_to: RelaySet,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
+}
+
+/// What is stored for each of an entry's rows, once it has been sent.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HolderRow {
+    pub holders: RelaySet,
+    pub stamp: Option<SealStamp>,
+    #[serde(deserialize_with = "or_default")]
+    pub offered_to: RelaySet,
 }
 
 /// An entry as it was last sealed. Retries in the same epoch repeat it, so late receipts still count.
@@ -134,6 +145,7 @@ impl Entry {
             holders: RelaySet::default(),
             has_holder_rows: false,
             stamp: None,
+            offered_to: RelaySet::default(),
             proof: None,
         }
     }
@@ -229,16 +241,24 @@ impl Entry {
             context.link.is_alone() && self.may_be_stored() && !self.is_verbatim() && !self.has_receipts;
         let parcel = self.parcel.as_ref().filter(|_| self.is_bulk() || is_stranded);
         let stamp = parcel.and_then(|parcel| stamp_of(&parcel.record));
-        if stamp.is_some() && stamp != self.stamp {
-            self.stamp = stamp;
+        let earlier = self.offered_to.iter().filter(|_| stamp == self.stamp);
+        let offered_to = earlier.chain(context.link.relay().filter(|_| !self.is_bulk())).collect();
+        if stamp.is_some() && (stamp, offered_to) != (self.stamp, self.offered_to) {
+            (self.stamp, self.offered_to) = (stamp, offered_to);
             self.store_holders(context, topic);
         }
     }
 
+    /// The stamp, if this relay may hold the record. Any other is better served by a merged backlog.
+    pub fn stamp_at(&self, relay: Option<RelayId>) -> Option<SealStamp> {
+        self.stamp.filter(|_| relay.is_some_and(|relay| self.offered_to.contains(relay)))
+    }
+
     pub fn store_holders<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
         let holders = if self.has_receipts { self.holders } else { RelaySet::default() };
+        let value = HolderRow { holders, stamp: self.stamp, offered_to: self.offered_to };
         for row in self.rows.clone() {
-            context.rows.put(Table::Holders.numbered(topic, row), &(holders, self.stamp));
+            context.rows.put(Table::Holders.numbered(topic, row), &value);
         }
         self.has_holder_rows = true;
     }

@@ -459,7 +459,7 @@ impl Outbox {
                     if (queue.has_backlog || queue.has_burst() || queue.has_split_record())
                         && core.context.config.merge_backlog
                     {
-                        queue.merge_backlog(window);
+                        queue.merge_backlog(window, core.context.link.relay());
                     }
                 }
                 // A writer's pass on a board begins with what it hands in, so even notices wait for that.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_wire::device::{Freeing, Request};
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
+use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId, Time, Topic};
 
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
@@ -397,8 +397,8 @@ impl Queue {
         pairs.any(|(one, next)| one.parcel.is_none() && one.stamp.is_some() && one.stamp == next.stamp)
     }
 
-    /// Merges runs of edits that have never been sealed, or were sealed as one. Each keeps its id, and its own row.
-    pub fn merge_backlog(&mut self, window: usize) {
+    /// Merges runs of edits that have not been sealed for this relay, or were sealed as one. Each keeps its id and row.
+    pub fn merge_backlog(&mut self, window: usize, relay: Option<RelayId>) {
         let most_bytes = window.clamp(LEAST_MERGED_BYTES, PLAINTEXT_BYTES / 2);
         let first = self
             .entries
@@ -407,6 +407,7 @@ impl Queue {
             .map_or(0, |last| last + 1);
         let mut backlog = self.entries.split_off(first);
         while let Some(mut entry) = backlog.pop_front() {
+            let stamp = entry.stamp_at(relay);
             if let Cargo::Edits { edits, update, blob: None } = &mut entry.cargo {
                 let mut updates = vec![&update[..]];
                 let (mut merged, mut bytes, mut last) =
@@ -414,8 +415,8 @@ impl Queue {
                 for next in &backlog {
                     let Cargo::Edits { edits, update, blob: None } = &next.cargo else { break };
                     bytes += update.len();
-                    let is_full = entry.stamp.is_none() && bytes > most_bytes;
-                    if edits.first.stream != merged.first.stream || next.stamp != entry.stamp || is_full {
+                    let is_full = stamp.is_none() && bytes > most_bytes;
+                    if edits.first.stream != merged.first.stream || next.stamp_at(relay) != stamp || is_full {
                         break;
                     }
                     updates.push(update);
@@ -425,7 +426,8 @@ impl Queue {
                     && let Ok(union) = merge_updates(updates.iter().copied())
                     && union.len() <= PLAINTEXT_BYTES
                 {
-                    backlog.drain(..updates.len() - 1);
+                    let mut rest = backlog.drain(..updates.len() - 1);
+                    entry.has_holder_rows |= rest.any(|it| it.has_holder_rows);
                     (*edits, *update, (entry.rows.end, entry.ticket)) = (merged, union.into(), last);
                 }
             }

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessellate_group::SealStamp;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
 use super::Outbox;
+use super::entry::HolderRow;
 use super::queue::Queue;
 use crate::Store;
 use crate::context::{Context, Core};
@@ -91,8 +91,7 @@ impl Outbox {
     /// Marks the chunks that were sent before the device last stopped. Only saved ones have holders.
     /// An edit has such a row if relays have signed for it besides those in its proof.
     pub(super) fn load_holders<S: Store>(&mut self, context: &mut Context<S>) {
-        for (topic, row, (holders, stamp)) in
-            context.rows.scan::<(RelaySet, Option<SealStamp>)>(&Table::Holders.key())
+        for (topic, row, HolderRow { holders, stamp, offered_to }) in context.rows.scan(&Table::Holders.key())
         {
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
             let Ok(index) = queue.entries.binary_search_by_key(&row, |entry| entry.rows.start) else {
@@ -100,6 +99,7 @@ impl Outbox {
             };
             let entry = &mut queue.entries[index];
             (entry.holders, entry.stamp, entry.has_holder_rows) = (holders, stamp, true);
+            entry.offered_to = offered_to;
             // Only its proof says that an edit is saved.
             entry.has_receipts |= entry.is_chunk() && !holders.is_empty();
             queue.report_saved(context);
