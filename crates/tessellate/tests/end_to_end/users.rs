@@ -194,12 +194,15 @@ async fn a_revoked_device_and_one_that_it_links_hear_of_no_new_group() {
     let group = bob.group_with(&[&alice]);
     assert_eq!(alice.json(&["group", "list"])[0]["group"], group);
     let (group, inbox): (GroupId, _) = (group.parse().unwrap(), Topic::Inbox(lost.user()));
-    // A device whose code is not confirmed would not ask by itself.
-    planted.send(Request::Fetch { topic: inbox, cursor: Vec::new(), max_bytes: 10_000 });
     for thief in [lost, planted] {
         let is_refusal = |message: &ToDevice| matches!(message, ToDevice::Refused { topic, refusal: Refusal::BadCredential, .. } if *topic == inbox);
         let names_group = |message: &ToDevice| memchr::memmem::find(&encode(message), &group.0).is_some();
-        eventually(|| thief.lock().heard.iter().any(|message| is_refusal(message) || names_group(message)));
+        let earlier = thief.lock().heard.len();
+        eventually(|| {
+            // A deaf device keeps changing relays, and a request that is under way then gets no answer.
+            thief.send(Request::Fetch { topic: inbox, cursor: Vec::new(), max_bytes: 10_000 });
+            thief.lock().heard[earlier..].iter().any(|message| is_refusal(message) || names_group(message))
+        });
         assert!(!thief.lock().heard.iter().any(names_group));
     }
     // A device that is linked afterwards still reads them.
