@@ -193,7 +193,13 @@ impl Folding {
         }
         let offers = self.offers.as_ref().filter(|_| feed.is_subscribed())?;
         let next = offers.next_round(core, board, self.notice.as_ref());
-        let (offers, from) = next.map_or_else(|| (offers.current(), 0), |next| offers.earliest(next.from));
+        let (offers, from) = match next {
+            Some(next) => {
+                let joined = core.membership.joined(&mut core.context, board.group).unwrap_or(u64::MAX);
+                offers.start_of_round(next.from, joined, self.notice.as_ref())
+            }
+            None => (offers.current(), 0),
+        };
         let bases = self.choose_bases(core, &offers, feed, witnesses)?;
         let round = match (next, &self.notice) {
             (Some(_), Some(notice)) => notice.round(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, LogId, Records, records_under};
 use tessellate_wire::objection::{Objection, Round};
 use tessellate_wire::record::SnapshotNotice;
-use tessellate_wire::retired::mark_in;
+use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BoardId, decode};
 
 use super::offers::Offers;
@@ -114,10 +114,34 @@ impl Offers {
     /// With only the earliest snapshots that have this many records, and after which the relay has all the rest.
     /// Also returns how many records lie under the largest of those.
     pub fn earliest(&self, from: u64) -> (Offers, u64) {
+        self.earliest_trusting(from, |_| false)
+    }
+
+    /// The same for a new round, by a user who joined in this epoch. It takes a snapshot that a round has left behind
+    /// if the relay has erased all before that. The round may be the wrong one, and have started at a relay that kept
+    /// more. A relay offers no snapshot that was left behind already when it erased.
+    pub fn start_of_round(&self, from: u64, joined: u64, checked: Option<&SnapshotNotice>) -> (Offers, u64) {
+        let is_trusted = |notice: &SnapshotNotice| {
+            // The records under an earlier one may only be hidden, which its proposer knows.
+            let is_erased = notice.inputs.as_ref().is_some_and(|inputs| inputs.epoch >= joined)
+                || checked
+                    .and_then(|it| it.inputs.as_ref())
+                    .is_some_and(|it| it.bases.contains(&notice.digest()));
+            let named = Vec::from_iter(notice.covers.iter().copied().filter(|head| !is_mark(head)));
+            is_erased && Cursor::at(self.trimmed.clone(), false).distance_to(&named) == 0
+        };
+        [self.earliest(from), self.earliest_trusting(from, is_trusted)]
+            .into_iter()
+            .min_by_key(|(_, records)| *records)
+            .expect("there are two")
+    }
+
+    fn earliest_trusting(&self, from: u64, is_trusted: impl Fn(&SnapshotNotice) -> bool) -> (Offers, u64) {
         let mut all: Vec<SnapshotNotice> = self.all_records().filter_map(notice_in).collect();
         let rounds: Vec<Round> = all.iter().map(SnapshotNotice::round).collect();
-        all.sort_by_key(|notice| {
-            (rounds.iter().any(|round| is_void(notice, *round)), records_under(&notice.covers))
+        all.sort_by_cached_key(|notice| {
+            let is_doubted = rounds.iter().any(|round| is_void(notice, *round)) && !is_trusted(notice);
+            (is_doubted, records_under(&notice.covers))
         });
         all.retain(|notice| records_under(&notice.covers) >= from);
         let is_enough = |count: &usize| (*count > 0 || from == 0) && self.is_reached_by(&all[..*count]);

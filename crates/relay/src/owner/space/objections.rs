@@ -184,7 +184,16 @@ impl<S: Store> Shared<S> {
         for joined in [second_writer_joined, early_writer_joined] {
             let heads = self.trimmed_since(joined, board);
             let records = records_under(&heads);
-            let has_base = || self.earlier_snapshots(board).iter().any(|one| one.lies_under(&heads));
+            let has_base = || {
+                // Writers take the next in place of one that was left behind and freed.
+                let mut freed = self.retention_of(board).trims.into_iter().flat_map(|trim| trim.earlier);
+                self.earlier_snapshots(board).iter().any(|one| one.lies_under(&heads))
+                    || freed.any(|one| {
+                        one.is_confirmed
+                            && one.lies_under(&heads)
+                            && self.is_released(&Topic::Blob(board, one.notice.blob))
+                    })
+            };
             if records < later && (records == 0 || has_base()) {
                 starts.insert(0, Start { heads, records, has_one_writer: joined < second_writer_joined });
                 later = records;

@@ -251,6 +251,9 @@ impl<S: Store> Shared<S> {
 
     fn erase_trims(&mut self, board: BoardId, retention: &mut Retention, count: usize) {
         let topic = Topic::Board(board);
+        if (1..retention.trims.len()).contains(&count) {
+            self.release_void_starts(board, &retention.trims);
+        }
         for Trim { bases, waiting, .. } in retention.trims.drain(..count) {
             for (log, base) in bases {
                 // A peer's trim may have taken this node further.
@@ -262,6 +265,16 @@ impl<S: Store> Shared<S> {
             }
             self.change_group_usage(board.group, |total| total.saturating_sub(waiting));
             retention.sweep_from = Some(BlobId::SPANS[0][0]);
+        }
+    }
+
+    /// Once a round's own start is erased, a snapshot that it has left behind would be the earliest, and a further
+    /// objection would bring back its mistake.
+    fn release_void_starts(&mut self, board: BoardId, trims: &[Trim]) {
+        let (listed, earlier) = (self.snapshots_of(board), || trims.iter().flat_map(|trim| &trim.earlier));
+        for void in earlier().filter(|one| one.is_confirmed && one.is_void_among(earlier().chain(&listed.0)))
+        {
+            self.release_here(board, void.notice.blob);
         }
     }
 

@@ -129,7 +129,9 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let released = sound.into_iter().flat_map(|one| &one.notice.releases);
     let named = released.chain(earlier.iter().map(|old| &old.notice.blob));
     let blobs: BTreeSet<BlobId> = named.copied().filter(is_spent).collect();
-    let doubted = void.into_iter().filter(|_| !is_void(&&applied)).flat_map(|one| &one.notice.releases);
+    // That round may be left behind itself by now, but no later trim will see the notices that it replaces.
+    let doubted = void.into_iter().flat_map(|one| &one.notice.releases);
+    let doubted = doubted.filter(|doubted| !applied.notice.releases.contains(doubted));
     doubted.filter(|doubted| !blobs.contains(doubted)).for_each(|doubted| shared.reinstate(board, *doubted));
     // A peer's word alone frees nothing.
     let proposals = unconfirmed.iter().filter(|old| !old.signers.is_empty()).map(|old| old.notice.blob);

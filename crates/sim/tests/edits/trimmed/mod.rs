@@ -1,6 +1,7 @@
 //! What becomes of the records and blobs that a snapshot has made redundant.
 
 mod audits;
+mod further_rounds;
 mod keeping;
 pub mod newcomers;
 mod objectors;
