@@ -33,4 +33,4 @@ One of 60 histories with Tiptap's binding, seed 54, shows words in another order
 
 The provider's dropping of doubles, described above, is undone and kept as [a patch](dropping-doubled-copies.patch). It assumed that two copies of one original are always one too many, but a restore keeps letters by how they read, and so [reuses a copy for other words](bugs/second-restore-drops-words.md). The random histories missed that because their letters are unique. Doubled text is better than lost text.
 
-The app's restores note such copies, so the app trusts only those restores. After one by the command line or release 0.6, an Undo doubles words.
+The app's restores note such copies, and an Undo [does the same for other programs' restores](bugs/undo-doubles-anothers-restore.md).

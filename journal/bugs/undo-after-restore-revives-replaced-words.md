@@ -1,9 +1,9 @@
-# Undo after a restore brings back replaced words
+# Undo after a restore brought back replaced words
 
-A model tester found it before the release. Bob deletes "Friday", Ann restores it and makes it "Monday", and Bob's Undo gives "FridayMonday".
+**Found by** a model tester, before the release. Bob deletes "Friday", Ann restores it and makes it "Monday", and Bob's Undo gave "FridayMonday".
 
-**Cause.** A deletion of a restore's copy does not stand against an Undo's copy of the original.
+**Cause.** A deletion of a restore's copy did not stand against an Undo's copy of the original. Making every such deletion stand would lose the words of a user who undoes a restore and then the deletion before it.
 
-**Open.** No patch was built. By reading, making it stand would lose the words of a user who undoes a restore and then the deletion before it. The earlier code avoided it by dropping the deleter's later words.
+**Fix.** A page now tells its user's own deletions from those that a restore made, or its Undo or Redo. Only the first kind is traced through a restore's copies. As with any two deletions of the same words, they show until Ann's browser is back.
 
-**Test.** `Undo leaves out restored words that another has replaced` is expected to fail.
+**Tests.** `Undo leaves out restored words that another has replaced`, and `but brings them back once that, or the restore itself, is undone`.

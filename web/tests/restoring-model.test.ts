@@ -92,6 +92,11 @@ test('Undo brings back the later words of a text that a restore has brought back
   bo.undo();
   shows('aXYb😀cd');
   assert.equal(ada.store.read().get('one')?.link, 'later');
+  // The restore has overruled the deletion, so neither step takes any words.
+  for (const step of ['redo', 'undo'] as const) {
+    bo[step]();
+    shows('aXYb😀cd');
+  }
 });
 
 test('Undo does not double the words that a restore has brought back', async () => {
@@ -146,20 +151,37 @@ test('a restore and the way back leave an Undo alone, made meanwhile or afterwar
   }
 });
 
-test(
-  'nor does a restore by another program hide what an offline Undo has brought back',
-  { todo: 'a known issue' },
-  async () => {
-    const { all, ada, bo, restore, shows, first } = await withVersions();
-    const plainly: typeof applyRestore = (doc, _, update) => Y.applyUpdate(doc, update);
-    write(bo, 'Later');
-    bo.delete('new');
-    meet(all);
-    await restore(ada, await restore(ada, first, plainly), plainly);
-    bo.undo();
-    shows('Later', 'new');
-  },
-);
+/** As the command line restores, which knows nothing of the app's records. */
+const plainly: typeof applyRestore = (doc, _, update) => Y.applyUpdate(doc, update);
+
+test('nor does a restore by another program hide what an Undo has brought back', async () => {
+  for (const isOffline of [true, false]) {
+    for (const restores of [2, 3, 4]) {
+      const { all, ada, bo, restore, shows, first } = await withVersions();
+      write(bo, 'Later');
+      bo.delete('new');
+      meet(all);
+      for (let [count, id] = [0, first]; count < restores; count++) {
+        id = await restore(ada, id, plainly);
+        if (!isOffline) shows(undefined, 'new');
+      }
+      bo.undo();
+      shows('Later', 'new');
+      bo.store.eraseDeletedBy([bo.store.name]);
+      shows('Later', 'new');
+    }
+  }
+});
+
+test('another program’s restore keeps a shape deleted that was so in the version', async () => {
+  const { all, ada, bo, save, restore, shows } = await withVersions();
+  bo.delete();
+  const without = await save(bo);
+  bo.undo();
+  meet(all);
+  await restore(ada, without, plainly);
+  shows(undefined);
+});
 
 test('words stand that are typed into a text just as a restore deletes it', async () => {
   const { all, ada, bo, restore, shows, first } = await withVersions();
@@ -245,6 +267,26 @@ test('words that repeat outlast a restore among copies, and each Undo after it',
   }
 });
 
+test('so they do if another program restores', async () => {
+  for (const earlier of [undefined, plainly, applyRestore]) {
+    const { ada, bo, save, restore, shows } = await withVersions();
+    ada.type(0, FIRST.length, PAYMENTS);
+    const id = await save(ada);
+    ada.type(0, PAYMENTS.length, '');
+    if (earlier) await restore(ada, id, earlier);
+    else ada.undo();
+    ada.type(0, 12, '');
+    ada.type(11, 0, ' today');
+    await restore(ada, id, plainly);
+    shows(PAYMENTS);
+    for (const length of [1, PAYMENTS.length]) {
+      bo.type(0, length, '');
+      bo.undo();
+      shows(PAYMENTS);
+    }
+  }
+});
+
 test('Undo and Redo of a restore keep the words that were there before and after it', async () => {
   for (const isByUndo of [true, false]) {
     const { all, ada, bo, restore, shows, first } = await withVersions();
@@ -277,7 +319,7 @@ test('Undo of a restore keeps the words that their deleter has brought back too'
   }
 });
 
-test('Undo leaves out restored words that another has replaced', { todo: 'a known issue' }, async () => {
+test('Undo leaves out restored words that another has replaced', async () => {
   const { all, ada, bo, restore, shows, first } = await withVersions();
   bo.delete();
   meet(all);
@@ -288,17 +330,40 @@ test('Undo leaves out restored words that another has replaced', { todo: 'a know
   shows('ab😀XY');
 });
 
-test('Undo does not double what another program has restored', { todo: 'a known issue' }, async () => {
-  const { all, ada, bo, restore, shows, first } = await withVersions();
-  bo.type(4, 2, '');
-  meet(all);
-  await restore(ada, first, (doc, _, update) => Y.applyUpdate(doc, update));
-  meet(all);
-  bo.undo();
-  shows(FIRST);
+test('but brings them back once that, or the restore itself, is undone', async () => {
+  for (const undos of [1, 2]) {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    bo.type(4, 2, '');
+    meet(all);
+    await restore(ada, first);
+    ada.type(4, 2, 'XY');
+    for (let count = 0; count < undos; count++) ada.undo();
+    shows(undos === 1 ? FIRST : 'ab😀');
+    bo.undo();
+    shows(FIRST);
+  }
 });
 
-async function playHistory(seed: number): Promise<void> {
+async function undoBesideAnotherProgram(hasHeard: boolean): Promise<void> {
+  for (const isWholeShape of [false, true]) {
+    const { all, ada, bo, restore, shows, first } = await withVersions();
+    if (isWholeShape) bo.delete();
+    else bo.type(4, 2, '');
+    meet(all);
+    await restore(ada, first, plainly);
+    if (hasHeard) meet(all);
+    bo.undo();
+    shows(FIRST);
+  }
+}
+
+test('Undo does not double what another program has restored', () => undoBesideAnotherProgram(true));
+
+test('nor does an Undo that crosses such a restore', { todo: 'a known issue' }, () =>
+  undoBesideAnotherProgram(false),
+);
+
+async function playHistory(seed: number, apply = applyRestore): Promise<string[]> {
   const random = prng.create(seed + 1);
   const { all, ada, save, restore, first } = await withVersions();
   const versions: [id: string, words: string | undefined][] = [[first, FIRST]];
@@ -325,7 +390,7 @@ async function playHistory(seed: number): Promise<void> {
       const [id, words] = prng.oneOf(random, versions);
       if (action === 'save') versions.push([await save(member), member.words()]);
       else {
-        await restore(member, id);
+        await restore(member, id, apply);
         meet(all);
         assert.equal(member.words() ?? '', words ?? '');
       }
@@ -335,13 +400,18 @@ async function playHistory(seed: number): Promise<void> {
     else member.type(index, shown[at]?.length ?? 0, '');
   }
   meet(all);
-  const letters = Array.from(ada.words() ?? '');
-  assert.deepEqual(letters, [...new Set(letters)]);
   for (const member of all) assert.deepEqual(member.store.read(), ada.store.read());
+  return Array.from(ada.words() ?? '');
 }
 
 test('in random histories each restore shows its version, and no letter is there twice', () =>
-  playSeeds(SEEDS, playHistory));
+  playSeeds(SEEDS, async (seed) => {
+    const letters = await playHistory(seed);
+    assert.deepEqual(letters, [...new Set(letters)]);
+  }));
+
+test('each restore by another program shows its version too', () =>
+  playSeeds(SEEDS, async (seed) => void (await playHistory(seed, plainly))));
 
 test('two restores at once bring a nested type back once', { todo: 'a known issue' }, async () => {
   const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());

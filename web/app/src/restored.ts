@@ -46,6 +46,8 @@ export interface Deletions {
   /** The Yjs clients that it has undone as. Yjs can give a document a new one at any time. */
   clients: number[];
   runs: Run[];
+  /** Those of the runs that a restore deleted, or its Undo or Redo. */
+  byRestores?: Run[];
 }
 
 /** A change that is there twice does no harm, so changes stay out of the list that is searched for doubles. */
@@ -60,9 +62,21 @@ export function noteRestored(history: Y.UndoManager): void {
   history.on('stack-item-popped', ({ stackItem }) =>
     doc.transact((transaction) => {
       const items = runsIn(stackItem.deletions).flatMap((run) => itemsIn(transaction, run));
-      noteCopies(doc, items);
+      noteUndone(doc, items);
     }),
   );
+}
+
+/** For what an Undo has just copied. No restore that the document has can have reused those copies. */
+export function noteUndone(doc: Y.Doc, items: Copied[]): void {
+  if (items.some(({ content }) => content instanceof Y.ContentString)) {
+    const trusted = trustedRestores(doc);
+    // Nothing says what another program's restore has kept, so any copy may be among that.
+    const traceAll = (copies: Copy[]) => copies.flatMap(({ made }) => traceBack(made, copies));
+    for (const client of new Set(restoredCopies(doc).map(({ copy }) => copy.client)))
+      if (!trusted.has(client)) lookOverRestore(doc, [client], traceAll);
+  }
+  noteCopies(doc, items);
 }
 
 export function noteCopies(doc: Y.Doc, items: Copied[], ...byRestore: [1?]): void {
@@ -88,22 +102,29 @@ export function noteRestoredLetters(doc: Y.Doc, pairs: [original: Y.ID, copy: Y.
   );
 }
 
+/** For the transaction in which the app restores. */
+export function noteRestore(transaction: Y.Transaction): void {
+  const { doc, beforeState } = transaction;
+  const clients = [...doc.store.clients.keys()].filter(
+    (client) => !beforeState.has(client) && client !== doc.clientID,
+  );
+  if (clients.length > 0) lookOverRestore(doc, clients, (copies) => traceShown(transaction, copies));
+}
+
+const trustedRestores = (doc: Y.Doc): Set<number> => new Set(numbersIn<[number]>(doc, 'words', 1).flat());
+
 /**
  * A restore keeps letters by how they read, so an earlier copy may now stand for other words than those it was made of.
  * Where the restore has copied those again, the earlier copy counts as newly typed. Only a restore that was looked over
  * like this is trusted to name its originals.
  */
-export function noteRestore(transaction: Y.Transaction): void {
-  const { doc, beforeState } = transaction;
-  const made = [...doc.store.clients.keys()]
-    .filter((client) => !beforeState.has(client) && client !== doc.clientID)
-    .map((client): Run => [client, 0, Y.getState(doc.store, client)]);
-  if (made.length === 0) return;
+function lookOverRestore(doc: Y.Doc, clients: number[], traceKept: (copies: Copy[]) => Traced[]): void {
+  const made = clients.map((client): Run => [client, 0, Y.getState(doc.store, client)]);
   entriesIn(doc, 'words').push(made.map(([client]) => [client]));
-  const shown = traceShown(transaction, stillCopies(doc, [...restoredBeside(doc, made), ...copiesIn(doc)]));
-  const fresh = shown.filter(({ made }) => !beforeState.has(made[0]));
-  const reused = shown
-    .filter(({ made }) => beforeState.has(made[0]))
+  const kept = traceKept(stillCopies(doc, [...restoredBeside(doc, made), ...copiesIn(doc)]));
+  const fresh = kept.filter(({ made }) => clients.includes(made[0]));
+  const reused = kept
+    .filter(({ made }) => !clients.includes(made[0]))
     .flatMap((copy) => fresh.flatMap(({ of }) => copyOf(of, copy)));
   if (reused.length > 0) entriesIn(doc, 'words').push(runsIn(setOf(reused)));
 }
@@ -146,14 +167,14 @@ export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[
   return [...runs, ...copied];
 }
 
-/** What the app's restores have copied in the texts and arrays that these runs are in. */
+/** What trusted restores have copied in the texts and arrays that these runs are in. */
 export function restoredBeside(doc: Y.Doc, runs: Run[]): Copy[] {
   const named = restoredCopies(doc).map(({ original, copy, length }): Copy => ({
     of: [original.client, original.clock, length],
     made: [copy.client, copy.clock, length],
     isByRestore: true,
   }));
-  const trusted = new Set(numbersIn<[number]>(doc, 'words', 1).flat());
+  const trusted = trustedRestores(doc);
   const all = [...named.filter(({ made }) => trusted.has(made[0])), ...copiesIn(doc, true)];
   const parents = new Set<unknown>();
   for (const [client, start, length] of all.length > 0 ? runs : []) {
@@ -195,11 +216,16 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   const standing = deletions.flatMap(({ clients, runs }) =>
     undone.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
   );
-  const deleted = standing.flatMap((run) => traceBack(run, undone)).map(({ of }) => of);
   // All rank the copies alike. The longest wins, since a copy sits where its first letter was. A copy of a copy ranks
   // as that did, or two editors who had heard of different ones could each delete the one that the other kept.
   // What came by more restores wins, since somebody's deletion may yet take the other.
   const copies = stillCopies(doc, [...byRestores, ...undone.toSorted((a, b) => b.made[2] - a.made[2])]);
+  // Whoever deletes a restore's copy means its words. Whoever undoes the restore does not.
+  const meant = deletions.flatMap(({ byRestores = [] }) => byRestores).reduce(without, standing);
+  const deleted = [
+    ...standing.flatMap((run) => traceBack(run, undone)).map(({ of }) => of),
+    ...meant.flatMap((run) => traceBack(run, copies)).flatMap(earlierForms),
+  ];
   const countRestores = ({ through }: Traced) => through.filter(({ isByRestore }) => isByRestore).length;
   const isRestored = ({ through }: Traced) => !!through.at(-1)?.isByRestore;
   const ranks = new Map(copies.map((copy, at) => [copy, at]));
@@ -225,6 +251,17 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
       settled.push(copy.of);
     }
   });
+}
+
+/** The letters as they were first typed, and as each restore on the way brought them back. */
+function earlierForms({ of, through }: Traced): Run[] {
+  const forms = [of];
+  let letters = of;
+  for (const copy of through) {
+    letters = moved(letters, copy.of, copy.made);
+    if (copy.isByRestore) forms.push(letters);
+  }
+  return forms;
 }
 
 /** Takes out others' copies of the changes and shapes that a page, now closed, had undone. A text's place stays. */

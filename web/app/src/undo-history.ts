@@ -20,7 +20,7 @@ export class UndoHistory extends Y.UndoManager {
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
     super(...parameters);
     noteRestored(this);
-    noteDeletedWords(this, this.takenBack);
+    noteDeletedWords(this, this.takenBack, RESTORING);
     this.addTrackedOrigin(RESTORING);
     this.on('stack-item-added', ({ stackItem, origin }) => {
       if (origin === RESTORING)

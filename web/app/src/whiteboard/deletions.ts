@@ -2,12 +2,22 @@
 // While a visit's entry stands, that visit moves whatever the document has of the shape into its own memory, and it
 // copies that back once the entry has gone. So nobody who joins in between gets any of it.
 
+import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { type Content, type Run, addItem, deleteItems, itemsIn, runOf, runsIn } from '../letter-runs';
-import { type Copied, noteCopies } from '../restored';
+import {
+  type Content,
+  type Run,
+  addItem,
+  deleteItems,
+  itemsIn,
+  overlap,
+  runOf,
+  runsIn,
+} from '../letter-runs';
+import { type Copied, copiesOf, noteCopies, noteUndone } from '../restored';
 import { RESTORING } from '../undo-history';
-import { keyForCopy, madeShapes, parseKey } from './made-shapes';
+import { keyForCopy, madeShapes, parseKey, shapesBroughtBack } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
 /** `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it. */
@@ -26,9 +36,12 @@ export class Deletions {
   /** The ids of shapes with a deletion that nobody can undo any more. */
   private readonly erased: Y.Array<unknown>;
   private erasedIds: Set<unknown> | undefined;
+  private restorers = { ids: new Set<number>(), clientsSeen: 0 };
   private kept: Kept[] = [];
   /** This visit's entries that a restore has taken out, with the shapes that it has not brought back. */
   private unrestored: [entry: Y.ID, shapes: string[]][] = [];
+  /** The entries that have taken the place of those, each with the one that the user made. */
+  private readonly replacements: { entry: Y.ID; first: Y.ID }[] = [];
   /** Unrestored shapes that someone else has brought back after all. */
   private readonly returned = new Set<unknown>();
   private readonly client = newCopyingClient();
@@ -84,7 +97,7 @@ export class Deletions {
     for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
       itemsIn(transaction, run),
     )) {
-      if (parent !== this.entries) continue;
+      if (parent !== this.entries || this.isByRestore(id)) continue;
       for (const [at, entry] of (content.getContent() as unknown[]).entries()) {
         if (!isDeletion(entry) || entry[0] !== this.visit) continue;
         const shapes = [...entry[1], ...unrestoredIn(entry)].filter(
@@ -99,6 +112,7 @@ export class Deletions {
   /** Takes out and puts back what the entries call for. */
   settle(): void {
     for (const [entry, shapes] of this.unrestored.splice(0)) this.replace(entry, shapes);
+    this.noteReplacements();
     const [own, erased] = [this.ownIds(), this.final()];
     if (own.size + erased.size + this.kept.length === 0) return;
     const found = runsOf(this.doc, (shape) => own.has(shape) || erased.has(shape));
@@ -123,21 +137,31 @@ export class Deletions {
         for (const { id, content } of items) this.kept.push({ shape, id, content: content.copy() });
         deleteItems(transaction, items);
       }
-      noteCopies(
+      noteUndone(
         this.doc,
         back.map((kept) => this.putBack(transaction, kept)),
       );
     }, this);
   }
 
-  /** The new entry counts as a copy of the old, so that the same step of the Undo history takes it out. */
-  private replace(id: Y.ID, shapes: string[]): void {
+  private replace(old: Y.ID, shapes: string[]): void {
     const { clientID, store } = this.doc;
-    const redone = Y.createID(clientID, Y.getState(store, clientID));
-    this.doc.transact(() => {
-      this.entries.push([[this.visit, [], shapes] satisfies Deletion]);
-      noteCopies(this.doc, [{ id, length: 1, redone, content: Y.getItem(store, redone).content }]);
-    });
+    const first = this.replacements.find(({ entry }) => Y.compareIDs(entry, old))?.first ?? old;
+    this.replacements.push({ first, entry: Y.createID(clientID, Y.getState(store, clientID)) });
+    this.entries.push([[this.visit, [], shapes] satisfies Deletion]);
+  }
+
+  /**
+   * A replacement counts as a copy of the first entry, so that the same step of the Undo history takes it out. Another
+   * program's restore can delete that note.
+   */
+  private noteReplacements(): void {
+    for (const { first, entry } of this.replacements) {
+      const { deleted, content } = Y.getItem(this.doc.store, entry);
+      const isEntry = (run: Run) => overlap(run, [entry.client, entry.clock, 1]);
+      if (!deleted && !copiesOf(this.doc, [[first.client, first.clock, 1]]).some(isEntry))
+        noteCopies(this.doc, [{ id: first, length: 1, redone: entry, content }]);
+    }
   }
 
   /** Each letter or change goes just before its original, since others may have put theirs between any two. */
@@ -162,7 +186,7 @@ export class Deletions {
 
   /** The shapes that this visit keeps off the board. */
   private ownIds(): Set<unknown> {
-    return new Set([...this.idsOf((deleter) => deleter === this.visit), ...this.ownUnrestored()]);
+    return new Set([...this.ownEntries().flatMap(([, ids]) => ids), ...this.ownUnrestored()]);
   }
 
   private ownUnrestored(): unknown[] {
@@ -171,7 +195,7 @@ export class Deletions {
 
   /** The shapes whose deletion this visit can still undo, although a restore has taken out its entry. */
   private leftByRestores(): unknown[] {
-    const written = this.list().flatMap((entry) => (entry[0] === this.visit ? unrestoredIn(entry) : []));
+    const written = this.ownEntries().flatMap(unrestoredIn);
     const due = this.unrestored.flatMap(([, shapes]) => shapes);
     return [...written, ...due];
   }
@@ -180,8 +204,33 @@ export class Deletions {
     return new Set(this.list().flatMap(([deleter, ids]) => (isMeant(deleter) ? ids : [])));
   }
 
+  private ownEntries(): Deletion[] {
+    return this.written(false).filter(([deleter]) => deleter === this.visit);
+  }
+
+  /** Another program's restore copies entries too. No Undo takes those out, so they do not hide what one brings back. */
   private list(): Deletion[] {
-    return this.entries.toArray().filter(isDeletion);
+    const copies = this.written(true);
+    const undone = copies.length > 0 ? shapesBroughtBack(this.doc) : new Set();
+    return [
+      ...this.written(false),
+      ...copies.map(([deleter, ids]): Deletion => [deleter, ids.filter((id) => !undone.has(id))]),
+    ];
+  }
+
+  private written(byRestore: boolean): Deletion[] {
+    return [...shownIn(this.entries)]
+      .filter(({ id }) => this.isByRestore(id) === byRestore)
+      .flatMap(({ content }) => (content.getContent() as unknown[]).filter(isDeletion));
+  }
+
+  private isByRestore({ client }: Y.ID): boolean {
+    const { size } = this.doc.store.clients;
+    if (this.restorers.clientsSeen !== size) {
+      const ids = new Set(restoredCopies(this.doc).map(({ copy }) => copy.client));
+      this.restorers = { ids, clientsSeen: size };
+    }
+    return this.restorers.ids.has(client);
   }
 }
 

@@ -31,3 +31,7 @@ export function madeShapes(doc: Y.Doc): Map<string, unknown> {
   }
   return shapes;
 }
+
+/** The ids of those that an Undo has copied. */
+export const shapesBroughtBack = (doc: Y.Doc): Set<unknown> =>
+  new Set([...doc.getMap('shapes').keys()].filter((key) => COPY.test(key)).map((key) => parseKey(key).id));
