@@ -8,6 +8,8 @@
 
 **Fix.** The end of an inner provider is told to every other provider that syncs the subdocument. The end of one that the app made is not, since the app may have given that subdocument a private board.
 
+[A wider rule](second-provider-loses-subdocuments.md) has since replaced this.
+
 **Test.** "a subdocument stays synced when it is reloaded, and when its provider is replaced" in `web/tests/documents.test.ts`.
 
 **Cost.** None.

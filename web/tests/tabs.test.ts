@@ -170,6 +170,13 @@ async function failWorker(page: Page): Promise<void> {
   await failed;
 }
 
+test('once that worker has failed, it starts another from the server', async () => {
+  const second = await tabWithItsLastWorker();
+  await second.context().unrouteAll();
+  await failWorker(second);
+  await save(second, 'started', 'again');
+});
+
 test('such a page has a worker in reserve', async () => {
   const visitor = await world.visitor(root);
   const page = await openTab(visitor);
@@ -181,6 +188,25 @@ test('such a page has a worker in reserve', async () => {
   await visitor.context.route('**/assets/**', (route) => route.abort());
   await failWorker(page);
   await save(page, 'started', 'again');
+});
+
+test('a worker that cannot run from memory raises no error in the page', async () => {
+  const visitor = await world.visitor(root);
+  // So fails a script that a bundler has split.
+  const guard = 'if (location.protocol === "blob:") throw new Error("no further file is found");';
+  await visitor.context.route('**/assets/*.js', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: guard + (await response.text()) });
+  });
+  const page = await openTab(visitor);
+  const errors = await page.evaluate(async () => {
+    const errors: string[] = [];
+    addEventListener('error', ({ message }) => errors.push(message));
+    await lib.start();
+    await client.devices();
+    return errors;
+  });
+  assert.deepEqual(errors, []);
 });
 
 for (const isWarned of [true, false]) {

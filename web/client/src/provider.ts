@@ -122,12 +122,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     this.courier.attach(connect);
     if (client.tab.closedBy) {
-      this.endPresence();
+      this.release();
       return;
     }
     client.on('boards', this.handleBoards);
     client.on('connectivity', this.refresh);
-    client.tab.onClose.add(this.endPresence);
+    client.tab.onClose.add(this.release);
   }
 
   /** `saved` covers the document with its synced subdocuments, and the work of all this device's tabs on the board. */
@@ -264,7 +264,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.isDestroyed = true;
     this.courier.leaveDocument();
     this.endWaits();
-    this.endPresence();
+    this.release();
     this.subdocuments.destroy();
     // The documents around a subdocument take over its unsent edits, as they would a later one.
     if (this.courier.hasGivenUp && !this.doc.isDestroyed && !this.outer)
@@ -273,7 +273,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
-    this.client.tab.onClose.delete(this.endPresence);
+    this.client.tab.onClose.delete(this.release);
     super.destroy();
   }
 
@@ -329,8 +329,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleDestroy = () => this.destroy();
 
-  /** Its timers and listeners would keep Node.js running, and the document in memory, after the client has closed. */
-  private readonly endPresence = () => {
+  /** Once it is destroyed or its client has closed. Timers would keep Node.js running, and the document in memory. */
+  private readonly release = () => {
+    this.subdocuments.withdraw();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
     this.stopWatchingPage();

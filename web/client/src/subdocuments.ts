@@ -5,7 +5,8 @@ import * as Y from 'yjs';
 
 import { TessellateError } from './errors.js';
 
-const providers = new WeakMap<Y.Doc, number>();
+/** By document, one for each of its providers that can still save. */
+const providers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 /** By subdocument. It lets that one's provider tell those of the documents around it. */
 const watchers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 
@@ -38,10 +39,6 @@ function noteShortLived(transaction: Y.Transaction): void {
   shortLived.set(transaction, found);
 }
 
-export function hasProvider(doc: Y.Doc): boolean {
-  return !!providers.get(doc);
-}
-
 export function watchersOf(subdoc: Y.Doc): Subdocuments[] {
   return [...(watchers.get(subdoc) ?? [])];
 }
@@ -50,6 +47,8 @@ export function watchersOf(subdoc: Y.Doc): Subdocuments[] {
 export abstract class Subdocuments {
   /** Whether that includes those inside them. */
   protected readonly isDeep: boolean = false;
+  /** Whether an outer provider has made this document's, and not the app. */
+  readonly isDelegated: boolean = false;
   private readonly watched = new Set<Y.Doc>();
 
   constructor(
@@ -59,13 +58,17 @@ export abstract class Subdocuments {
 
   start(): void {
     const { doc } = this;
-    providers.set(doc, (providers.get(doc) ?? 0) + 1);
-    for (const outer of watchers.get(doc) ?? []) outer.forget(doc);
+    providers.set(doc, (providers.get(doc) ?? new Set()).add(this));
+    for (const outer of watchers.get(doc) ?? []) if (outer.leavesTo(this)) outer.forget(doc);
     this.lookInside(doc);
   }
 
+  /** The provider can save no more, so no other may count on it. */
+  withdraw(): void {
+    providers.get(this.doc)?.delete(this);
+  }
+
   destroy(): void {
-    providers.set(this.doc, (providers.get(this.doc) ?? 1) - 1);
     this.doc.off('subdocs', this.handleSubdocs);
     this.watched.forEach(this.unwatch);
   }
@@ -75,6 +78,13 @@ export abstract class Subdocuments {
 
   /** It has gone, or has got a provider. */
   protected abstract forget(subdoc: Y.Doc): void;
+
+  protected isLeftToAnother(subdoc: Y.Doc): boolean {
+    return [...(providers.get(subdoc) ?? [])].some((provider) => this.leavesTo(provider));
+  }
+
+  /** Whether a subdocument with that provider needs nothing from this one. */
+  protected abstract leavesTo(provider: Subdocuments): boolean;
 
   private lookInside(doc: Y.Doc): void {
     // It goes ahead of the app's listeners, which may edit a subdocument.
@@ -146,7 +156,7 @@ export class StrandedSubdocuments extends Subdocuments {
   }
 
   notice(subdoc: Y.Doc, isEdited: boolean): void {
-    if (!isEdited || hasProvider(subdoc) || this.stranded.has(subdoc)) return;
+    if (!isEdited || this.isLeftToAnother(subdoc) || this.stranded.has(subdoc)) return;
     this.stranded.add(subdoc);
     // The app may be about to give it a provider, or to listen to a new one.
     queueMicrotask(() => {
@@ -159,6 +169,10 @@ export class StrandedSubdocuments extends Subdocuments {
       );
       this.onChange();
     });
+  }
+
+  protected leavesTo(): boolean {
+    return true;
   }
 
   protected forget(subdoc: Y.Doc): void {

@@ -4,7 +4,7 @@ import type * as Y from 'yjs';
 
 import { groupOf } from './group.js';
 import type { TessellateProvider } from './provider.js';
-import { Subdocuments, hasProvider, watchersOf } from './subdocuments.js';
+import { Subdocuments } from './subdocuments.js';
 import type { BoardId, SaveState } from './types.js';
 
 const WORST_FIRST: SaveState[] = ['refused', 'saving', 'local', 'saved'];
@@ -73,7 +73,8 @@ export class SyncedSubdocuments extends Subdocuments {
   provideDue(): void {
     if (this.due.size === 0) return;
     for (const [subdoc, around] of this.due) {
-      if (hasProvider(subdoc) || around.some((doc) => hasProvider(doc) && !this.providers.has(doc))) continue;
+      if (this.providers.has(subdoc) || [subdoc, ...around].some((doc) => this.isLeftToAnother(doc)))
+        continue;
       // The new provider reports whatever the device holds of that board.
       for (const earlier of this.leaving)
         if (earlier.doc.guid === subdoc.guid && !earlier.hasGivenUp) this.leaving.delete(earlier);
@@ -94,7 +95,7 @@ export class SyncedSubdocuments extends Subdocuments {
   }
 
   override notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void {
-    if (hasProvider(subdoc) || !(isEdited || isLoaded)) return;
+    if (this.providers.has(subdoc) || this.isLeftToAnother(subdoc) || !(isEdited || isLoaded)) return;
     const around = this.subdocumentsAround(subdoc);
     // One that lies inside itself would load without end.
     if (!isEdited && subdoc.autoLoad && around.some(({ guid }) => guid === subdoc.guid)) return;
@@ -102,8 +103,13 @@ export class SyncedSubdocuments extends Subdocuments {
     queueMicrotask(() => this.provideDue());
   }
 
+  /** One that another outer provider has made may be disconnected, or save to another group. */
+  protected override leavesTo(provider: Subdocuments): boolean {
+    return !provider.isDelegated;
+  }
+
   protected override forget(subdoc: Y.Doc): void {
-    if (this.due.has(subdoc) && !hasProvider(subdoc)) this.provideDue();
+    if (this.due.has(subdoc) && !this.isLeftToAnother(subdoc)) this.provideDue();
     if (this.providers.get(subdoc)?.awaitsConnect) this.unsent.add(subdoc);
     else this.retire(subdoc);
   }
@@ -125,15 +131,13 @@ export class SyncedSubdocuments extends Subdocuments {
 
 /** Those inside a synced subdocument are left to the outermost provider. */
 export class DelegatedSubdocuments extends Subdocuments {
-  /** The document around it may have a second provider, which has left this one to the first. */
-  override destroy(): void {
-    super.destroy();
-    if (this.doc.isDestroyed) return;
-    for (const outer of watchersOf(this.doc))
-      if (outer instanceof SyncedSubdocuments) outer.notice(this.doc, true, true);
-  }
+  override readonly isDelegated = true;
 
   notice(): void {}
+
+  protected leavesTo(): boolean {
+    return true;
+  }
 
   protected forget(): void {}
 }

@@ -80,6 +80,7 @@ export class BrowserLauncher implements Launcher {
       worker = new Worker(url, MODULE);
       worker.onmessage = ({ data }) => resolve(data === true);
       worker.onerror = () => resolve(false);
+      worker.addEventListener('error', keepFromPage);
       worker.postMessage('is-whole');
     }).catch(() => false);
     worker?.terminate();
@@ -124,8 +125,10 @@ export class BrowserLauncher implements Launcher {
         reject(new Error(reason));
       };
       until.addEventListener('abort', () => end('the worker was stopped'));
+      worker.addEventListener('error', keepFromPage);
       listen(worker, (message) => {
         if (message.type === 'ended') return end(message.failure?.reason);
+        worker.removeEventListener('error', keepFromPage);
         if (message.type === 'loaded' && !until.aborted) this.files = message.files;
         resolve(worker);
       });
@@ -148,6 +151,11 @@ function bundledWorker(): [string, WorkerOptions] {
   } finally {
     globalThis.Worker = real;
   }
+}
+
+/** A copy of a script that the bundler has split is expected not to load, which is no error of the page. */
+function keepFromPage(event: Event): void {
+  event.preventDefault();
 }
 
 function listen(worker: Worker, receive: (message: Said) => void): void {

@@ -1,0 +1,65 @@
+// A document's subdocuments are saved by each of its providers, whatever has become of the others.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+
+import { type Tessellate, TessellateProvider } from 'tessellate-sync';
+import * as Y from 'yjs';
+
+import { startLoneClient } from './support/lone-client.js';
+
+const { client, openAnother, stop } = await startLoneClient();
+after(stop);
+
+async function withPage(owner: Tessellate) {
+  const [doc, page, note] = [new Y.Doc(), new Y.Doc({ guid: 'page' }), new Y.Doc({ guid: 'note' })];
+  const first = new TessellateProvider(owner, await owner.createBoard(), doc, { subdocs: true });
+  doc.getMap().set('page', page);
+  page.getMap().set('note', note);
+  const type = (words: string) => [page, note].forEach((it) => it.getText('text').insert(0, words));
+  type('first');
+  await first.whenSaved();
+  return { doc, first, type };
+}
+
+async function assertSaves(provider: TessellateProvider, type: (words: string) => void): Promise<void> {
+  type('second ');
+  await provider.whenSaved();
+  for (const guid of ['page', 'note']) {
+    const copy = new Y.Doc();
+    Y.applyUpdate(copy, await client.board(`${provider.board.id}/${guid}`).export());
+    assert.equal(copy.getText('text').toJSON(), 'second first');
+  }
+}
+
+test('after the first provider’s client has closed', async () => {
+  const earlier = await openAnother();
+  const { doc, type } = await withPage(earlier);
+  await earlier.close();
+  await assertSaves(new TessellateProvider(client, await client.createBoard(), doc, { subdocs: true }), type);
+});
+
+test('beside a provider for another group', async () => {
+  const { doc, first, type } = await withPage(client);
+  await assertSaves(new TessellateProvider(client, await client.createBoard(), doc, { subdocs: true }), type);
+  await assertSaves(first, () => {});
+});
+
+for (const isConnected of [true, false]) {
+  test(`beside a ${isConnected ? '' : 'dis'}connected provider for the same board`, async () => {
+    const { doc, first, type } = await withPage(client);
+    if (!isConnected) first.disconnect();
+    await assertSaves(new TessellateProvider(client, first.board.id, doc, { subdocs: true }), type);
+    first.connect();
+    await first.whenSaved();
+  });
+}
+
+test('a provider that syncs no subdocuments does not count on those of a closed client', async () => {
+  const earlier = await openAnother();
+  const { doc } = await withPage(earlier);
+  await earlier.close();
+  const second = new TessellateProvider(client, await client.createBoard(), doc);
+  await assert.rejects(second.whenSaved(), { code: 'refused-work' });
+  second.destroy();
+});
