@@ -411,7 +411,9 @@ test('in random histories each restore shows its version, and no letter is there
   }));
 
 test('each restore by another program shows its version too', () =>
-  playSeeds(SEEDS, async (seed) => void (await playHistory(seed, plainly))));
+  playSeeds(SEEDS, async (seed) => {
+    await playHistory(seed, plainly);
+  }));
 
 test('two restores at once bring a nested type back once', { todo: 'a known issue' }, async () => {
   const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());

@@ -190,6 +190,36 @@ test('such a page has a worker in reserve', async () => {
   await save(page, 'started', 'again');
 });
 
+test('a provider is not refused by a worker that is stopped inside the core', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  // Chromium can pause a worker inside the core, and runs waiting messages on top of that as it ends the worker.
+  await ada.page.workers()[0]?.evaluate(() => {
+    const [handle, now] = [onmessage as (event: MessageEvent) => void, performance.now.bind(performance)];
+    let held: MessageEvent | undefined;
+    self.onmessage = (event: MessageEvent<{ type: string }>) =>
+      event.data.type === 'open' ? (held = event) : handle(event);
+    performance.now = () => {
+      const event = new Error().stack?.includes('wasm') && held;
+      if (!event) return now();
+      held = undefined;
+      try {
+        handle(event);
+      } catch (error) {
+        reportError(error);
+      }
+      return now();
+    };
+  });
+  await ada.page.evaluate(async (board) => {
+    const second = new lib.TessellateProvider(client, board, new lib.Y.Doc());
+    second.doc.getMap('board').set('late', 'edit');
+    map.set('next', 'edit');
+    await second.whenSaved();
+  }, board);
+  await shows(ada.page, { late: 'edit', next: 'edit' });
+});
+
 test('a worker that cannot run from memory raises no error in the page', async () => {
   const visitor = await world.visitor(root);
   // So fails a script that a bundler has split.

@@ -86,7 +86,11 @@ export type Change =
   | 'leave'
   | 'delete';
 
-/** The core reports a bad request by throwing, and carries on. After a trap its memory cannot be trusted. */
+/** What wasm-bindgen throws while an earlier call has not returned, as in a worker that was paused and is being ended. */
+const CUT_SHORT = 'recursive use of an object';
+
+/** The core reports a bad request by throwing, and carries on. After a trap or half a call it cannot be trusted. */
 export function rethrowTrap(error: unknown): void {
   if (error instanceof WebAssembly.RuntimeError) throw error;
+  if (error instanceof Error && error.message.startsWith(CUT_SHORT)) throw error;
 }
