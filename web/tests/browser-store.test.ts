@@ -222,3 +222,25 @@ test('signing out needs no room, and no script that a deployment may have remove
   await bo.page.reload();
   assert.deepEqual(await bo.page.evaluate(() => lib.Tessellate.salvage()), []);
 });
+
+for (const end of ['destroy', 'disconnect'] as const)
+  test(`edits that wait for room outlast a restart of the device after ${end}()`, async () => {
+    const [ada, bo] = await pair(world, root);
+    bo.line.cut();
+    // The next worker has room again.
+    await bo.page.workers()[0]?.evaluate(() => {
+      IDBObjectStore.prototype.put = () => {
+        throw new DOMException('full', 'QuotaExceededError');
+      };
+    });
+    await bo.page.evaluate(async (end) => {
+      const isFull = new Promise((resolve) => client.once('error', resolve));
+      map.set('waits', 'for room');
+      await isFull;
+      provider[end]();
+      await provider.board.addAttachment(new Uint8Array(100_000)).catch(() => undefined);
+    }, end);
+    bo.line.mend();
+    await bo.page.evaluate(() => provider.whenSaved());
+    await becomes(ada.page, () => map.get('waits'), 'for room');
+  });

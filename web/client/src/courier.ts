@@ -51,6 +51,8 @@ export class Courier {
   private hasUnsent: boolean;
   /** How often there has been a new reason to think so. */
   private doubts = 0;
+  /** Those whose outcome is not known yet. */
+  private handovers = 0;
   /** Yjs cannot encode the document. */
   private hasUnencoded = false;
   /** What the host has been told of {@link hasUnsendable}. */
@@ -90,6 +92,7 @@ export class Courier {
       this.through < this.sequence ||
       this.hasUnconfirmed ||
       this.edits.areParked ||
+      this.handovers > 0 ||
       this.tab.isStoring(this.board)
     )
       return 'saving';
@@ -216,7 +219,16 @@ export class Courier {
     if (!contents) return;
     this.hasUnsent = false;
     this.edits.noteAllSent();
-    await this.tab.call('storeDocument', this.board, contents, this.recipient.outermost);
+    this.handovers++;
+    try {
+      await this.tab.call('storeDocument', this.board, contents, this.recipient.outermost);
+    } catch (error) {
+      this.noteUnsent();
+      throw error;
+    } finally {
+      this.handovers--;
+      this.recipient.handleChange();
+    }
   }
 
   private open(view: string): void {

@@ -99,7 +99,8 @@ export class Disk {
   private plan(): void {
     if (this.isNextPlanned) return;
     this.isNextPlanned = true;
-    this.last = this.last.then(() => this.commit());
+    // After a failure nothing waits for room any more, and no call may be answered as if it did.
+    this.last = this.last.then(() => this.commit().finally(() => (this.lackOfRoom = undefined)));
   }
 
   private async commit(): Promise<void> {
@@ -111,7 +112,6 @@ export class Disk {
       try {
         await this.database.commit(writes, shreds);
         this.committing = [];
-        this.lackOfRoom = undefined;
         return;
       } catch (error) {
         if (!isFull(error)) throw error;
