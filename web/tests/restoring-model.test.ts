@@ -173,6 +173,18 @@ test('nor does a restore by another program hide what an Undo has brought back',
   }
 });
 
+test('nor does a restore by release 0.6', { todo: 'a known issue' }, async () => {
+  const { all, ada, bo, shows } = await withVersions();
+  bo.delete();
+  meet(all);
+  // What its restore and the way back do, under an ordinary client id.
+  const entries = ada.doc.getArray('deletions');
+  entries.push(entries.toArray());
+  entries.delete(0);
+  bo.undo();
+  shows(FIRST);
+});
+
 test('another program’s restore keeps a shape deleted that was so in the version', async () => {
   const { all, ada, bo, save, restore, shows } = await withVersions();
   bo.delete();
