@@ -221,6 +221,25 @@ test('Undo takes back one’s own restore first, and no deletion of others’ co
   shows(FIRST);
 });
 
+test('a shape stays that Undo of a second restore brings back to its deleter', async () => {
+  for (const deletions of [1, 2]) {
+    const { all, ada, bo, save, restore, first } = await withVersions();
+    const whoSees = () => (meet(all), all.filter(({ store }) => store.read().has('new')).length);
+    bo.step(() => bo.store.write([{ id: 'new', after: { type: 'rectangle' } }]));
+    const withBox = await save(bo);
+    for (let count = 0; count < deletions; count++) {
+      meet(all);
+      ada.delete('new');
+      await restore(ada, withBox);
+    }
+    await restore(ada, first);
+    assert.equal(whoSees(), 0);
+    ada.undo();
+    bo.type(0, 0, 'X');
+    assert.equal(whoSees(), all.length);
+  }
+});
+
 test('a text that a restore deletes leaves no link for guests', async () => {
   const { ada, restore, first } = await withVersions();
   ada.step(() =>
@@ -420,6 +439,30 @@ test('in random histories each restore shows its version, and no letter is there
   playSeeds(SEEDS, async (seed) => {
     const letters = await playHistory(seed);
     assert.deepEqual(letters, [...new Set(letters)]);
+  }));
+
+test('in random histories Undo of a restore shows the board from before it', () =>
+  playSeeds(SEEDS, async (seed) => {
+    const random = prng.create(seed + 1);
+    const { all, ada, bo, save, restore, first } = await withVersions();
+    const boxes = () => (meet(all), [...ada.store.read().keys()].filter((id) => id.startsWith('box')).sort());
+    const versions: [id: string, boxes: string[]][] = [[first, []]];
+    for (let step = 0; step < 24; step++) {
+      const [member, before] = [prng.oneOf(random, [ada, bo]), boxes()];
+      const action = prng.oneOf(random, ['draw', 'delete', 'delete', 'save', 'restore', 'restore', 'undo']);
+      if (action === 'draw')
+        member.step(() => member.store.write([{ id: `box${step}`, after: { type: 'rectangle' } }]));
+      else if (action === 'delete' && before.length > 0) member.delete(prng.oneOf(random, before));
+      else if (action === 'save') versions.push([await save(member), before]);
+      else if (action === 'undo') member.undo();
+      if (action !== 'restore') continue;
+      const [id, restored] = prng.oneOf(random, versions);
+      await restore(member, id);
+      assert.deepEqual(boxes(), restored, `restore in step ${step}`);
+      if (String(restored) === String(before) || prng.bool(random)) continue;
+      member.undo();
+      assert.deepEqual(boxes(), before, `Undo in step ${step}`);
+    }
   }));
 
 test('each restore by another program shows its version too', () =>

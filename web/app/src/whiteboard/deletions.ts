@@ -86,11 +86,14 @@ export class Deletions {
   readonly heedRestore = (transaction: Y.Transaction): void => {
     const types: Map<unknown, unknown> = transaction.changed;
     if (types.has(this.erased)) this.erasedIds = undefined;
-    if ((transaction.local && transaction.origin !== RESTORING) || this.kept.length === 0) return;
+    if (transaction.origin === this || this.kept.length === 0) return;
     const unrestored = types.has(this.doc.getMap('shapes')) ? this.ownUnrestored() : [];
-    if (!types.has(this.entries) && unrestored.length === 0) return;
+    const mayBeRestore = !transaction.local || transaction.origin === RESTORING;
+    if (!(mayBeRestore && types.has(this.entries)) && unrestored.length === 0) return;
     const made: Map<unknown, unknown> = madeShapes(this.doc);
+    // The user's own Undo of a later restore can bring one back too.
     for (const shape of unrestored) if (made.has(shape)) this.returned.add(shape);
+    if (!mayBeRestore) return;
     const own = this.ownIds();
     for (const kept of this.kept) kept.isOvertaken ||= !own.has(kept.shape) && made.has(kept.shape);
     const left = new Set<unknown>(this.kept.map(({ shape }) => shape).filter((shape) => !own.has(shape)));

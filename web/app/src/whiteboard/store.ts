@@ -76,12 +76,13 @@ export class ShapeStore {
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
     this.history.on('stack-item-added', ({ stackItem, type, origin }) => {
-      // A copy of somebody's entry would hide shapes that their Undo has brought back.
-      if (origin === RESTORING) {
-        let runs = runsIn(stackItem.deletions);
+      // Undoing a restore leaves entries alone. A copy of somebody's would hide shapes that their Undo has brought
+      // back, and taking back the restore's copy of one would undo that deletion too.
+      for (const part of origin === RESTORING ? (['deletions', 'insertions'] as const) : []) {
+        let runs = runsIn(stackItem[part]);
         for (let entry = this.deletions.entries._start; entry; entry = entry.right)
-          if (Y.isDeleted(stackItem.deletions, entry.id)) runs = without(runs, runOf(entry));
-        stackItem.deletions = setOf(runs);
+          if (Y.isDeleted(stackItem[part], entry.id)) runs = without(runs, runOf(entry));
+        stackItem[part] = setOf(runs);
       }
       if (type === 'redo') this.undoneAt.set(stackItem, this.changes.toArray());
     });
