@@ -244,3 +244,28 @@ for (const end of ['destroy', 'disconnect'] as const)
     await bo.page.evaluate(() => provider.whenSaved());
     await becomes(ada.page, () => map.get('waits'), 'for room');
   });
+
+test('a transaction that may only delete, as Firefox makes after a lack of room, does not stop the device', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  await ada.page.workers()[0]?.evaluate(() => {
+    const begin = Reflect.get(IDBDatabase.prototype, 'transaction');
+    IDBDatabase.prototype.transaction = function (...parameters) {
+      const transaction = begin.apply(this, parameters);
+      if (transaction.mode !== 'readwrite') return transaction;
+      IDBDatabase.prototype.transaction = begin;
+      transaction.objectStore('hosts').add = () => {
+        throw new DOMException('no mutations', 'InvalidStateError');
+      };
+      return Object.defineProperty(transaction, 'mode', { value: 'cleanup' });
+    };
+  });
+  const errors = await ada.page.evaluate(async () => {
+    const errors: string[] = [];
+    client.on('error', ({ message }) => errors.push(message));
+    map.set('next', 'edit');
+    await provider.whenSaved();
+    return errors;
+  });
+  assert.deepEqual(errors, []);
+});

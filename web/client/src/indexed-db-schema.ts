@@ -175,6 +175,12 @@ export async function tabLocks(device: string): Promise<string[]> {
   return (await heldLocks()).filter((name) => name.startsWith(names.tab(device, '')));
 }
 
+/** After a lack of room, Firefox makes the next transaction one that may only delete. That one is left empty. */
+export function beginAdding<T extends { mode: string }>(begin: () => T): T {
+  const transaction = begin();
+  return transaction.mode === 'cleanup' ? begin() : transaction;
+}
+
 export function ignoreIfFull(error: unknown): void {
   if (!isFull(error)) throw error;
 }

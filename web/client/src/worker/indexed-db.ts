@@ -9,6 +9,7 @@ import {
   CURRENT,
   type Connection,
   ERASED,
+  beginAdding,
   compact,
   connect,
   empty,
@@ -50,7 +51,7 @@ export class IndexedDb implements Database {
   static async claim({ store, device, knownCommits = 0 }: Start, onLost: () => void): Promise<IndexedDb> {
     const [database, disconnect] = await connectToRows(store, onLost);
     const look = async () => {
-      const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
+      const transaction = beginAdding(() => database.transaction(['hosts', 'rows'], 'readwrite'));
       const hosts = transaction.objectStore('hosts');
       const [last = 0, stored = 0, copying, anyRow] = await Promise.all([
         hosts.get(CURRENT),
@@ -293,7 +294,9 @@ export class IndexedDb implements Database {
   private async transact<T>(write: (rows: IDBObjectStore, late: IDBObjectStore) => T): Promise<T> {
     if (this.fence) await this.fence();
     const stores = ['hosts', 'rows', 'late'];
-    const transaction = unwrap(this.database).transaction(stores, 'readwrite', { durability: 'strict' });
+    const transaction = beginAdding(() =>
+      unwrap(this.database).transaction(stores, 'readwrite', { durability: 'strict' }),
+    );
     const isDone = new Promise<boolean>((resolve) => {
       transaction.oncomplete = () => resolve(true);
       transaction.onabort = () => resolve(false);
