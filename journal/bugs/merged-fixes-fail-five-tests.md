@@ -1,21 +1,13 @@
-# Merged fixes fail five tests
+# Merged fixes failed five tests
 
-**Found by** `.ci/run` on 37a6d571. All five passed at d320f795. They are open, and none is marked as expected to fail, since each shows a regression that must be fixed or undone.
+**Found by** `.ci/run` on 37a6d571 and 4e2fea6b. All five had passed at d320f795, and a sixth failed once. Each fix's author had run only part of the suites after the last rebase.
 
-| Test | How it shows | Where to look |
+| Test | Cause | Fix |
 |---|---|---|
-| `every_saved_edit_can_be_had_back_after_wrong_snapshots` | In seeds 5 and 15, a device lacks a saved edit and a relay erases a live attachment. | It already fails at 3c75c291. The suspects are 884fe0df and the audits of 527e4df9 to 4fbba29f. |
-| `every_message_keeps_its_bytes` | The bytes of `Request::Submit` have changed. | It passes at 3c75c291. Check that 0.6.0 reads the new form. |
-| `what_a_member_has_stored_at_another_relay_counts_against_the_quota` | A count is 0 where 1 is expected. | It passes at 3c75c291. Both 07ee6469 and 511e65e9 change the quota. |
-| The two viewer tests of `overlaps.rs` | The viewer never sees the second edit. | They pass at 3c75c291. The suspect is 511e65e9. |
+| `every_saved_edit_can_be_had_back_after_wrong_snapshots` | Automatic objections met two old bugs: [one lost an edit](wrong-round-hides-the-right-start.md), and [one an attachment](two-quick-rounds-erase-an-attachment.md). | Both are fixed in the product. |
+| The two viewer tests of `overlaps.rs` | Since 511e65e9 a restarted author left its unsaved edits unmerged, even for a relay that never had them, so the record that the tests need never arose. | A stamp names the relays that it was sent to. |
+| `every_message_keeps_its_bytes` | A field was renamed, and samples are drawn from fields' names. Only the value of one flag differed. | The sample is pinned again. |
+| `what_a_member_has_stored_at_another_relay_counts_against_the_quota` | Its probe of four bytes fell under [the reserve for small edits](paste-fills-a-small-quota.md). | It probes with a large edit and a small one, each against its limit. |
+| `a_revoked_device_and_one_that_it_links_hear_of_no_new_group` | Probably its one fetch, from a puppet that keeps changing relay, got no answer, as 11 of 3,584 did not. The test itself passed 330 runs under load. | It asks until it has an answer. |
 
-**Cause.** Only the first is traced. Each fix's author ran only part of the suites after the last rebase.
-
-`a_command_names_the_relay_whose_claim_its_board_lacks` also failed once, since its last wait took exit code 3 for a failure while repair still ran. 7287e2b4 changes that wait. It has not been run, and needs a second reader.
-
-## The two seeds
-
-- In seed 15, round 6 voided the right round 5 before relay 2 had trimmed by it. That trim skipped reinstatement, and dropped the notices that name the wrong release.
-- In seed 5, a viewer's automatic objection started a round from a wrong snapshot. `Offers::earliest` then preferred that to the right, earlier one, which an older round had voided.
-
-[A patch](merged-fixes-fail-five-tests.patch) that is not applied makes the unchanged test pass. Neither seed was traced again, so timing alone may explain that. Its change to `rounds.rs` needs review, since it might choose an old wrong snapshot once the right one is erased.
+Since then every suite of the simulator has been run before a change of behaviour was merged.
