@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tessellate_trust::{FederationFile, toml_file};
 use tokio::sync::watch;
@@ -167,12 +167,19 @@ impl Watched {
     }
 }
 
+/// The library skips a section that does not begin its line, as after a byte order mark or in files joined by `cat`.
+fn read_pem<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>) -> anyhow::Result<T> {
+    let read = || {
+        let text = String::from_utf8_lossy(&std::fs::read(path)?).replace("-----BEGIN", "\n-----BEGIN");
+        anyhow::Ok(parse(text.as_bytes())?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
 fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig>> {
-    let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
     let certificates: Vec<CertificateDer> =
-        certificates.with_context(|| format!("cannot read {}", chain.display()))?;
-    let secret =
-        PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {}", key.display()))?;
+        read_pem(chain, |text| CertificateDer::pem_slice_iter(text).collect())?;
+    let secret = read_pem(key, PrivateKeyDer::from_pem_slice)?;
     let leaf = certificates.first().and_then(|leaf| x509_parser::parse_x509_certificate(leaf).ok());
     let expiry = leaf.map(|(_, leaf)| leaf.validity().not_after.timestamp());
     let config = ServerConfig::builder_with_provider(tessellate_trust::tls::provider())
@@ -186,7 +193,21 @@ fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig
 
 #[cfg(test)]
 mod tests {
-    use super::is_below_reserve;
+    use super::*;
+
+    #[test]
+    fn a_chain_keeps_every_certificate_however_its_files_were_joined() {
+        let one = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----";
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in
+            [format!("{one}{one}"), format!("\u{feff}{one}\r\n\u{feff}{one}"), format!("{one}\u{feff}{one}")]
+        {
+            std::fs::write(&file, text).unwrap();
+            let chain: Vec<CertificateDer> =
+                read_pem(file.path(), |text| CertificateDer::pem_slice_iter(text).collect()).unwrap();
+            assert_eq!(chain.len(), 2);
+        }
+    }
 
     #[test]
     fn what_the_store_has_yet_to_flush_counts_as_used() {
