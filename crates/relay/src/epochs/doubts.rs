@@ -14,9 +14,15 @@ pub struct Doubts {
     /// The relays that answer without ever having announced a life, as only the founders under early releases do.
     #[serde(skip)]
     pub elders: RelaySet,
+    /// The relays that have said in this recovery that they are [sure](Doubts::is_sure).
+    #[serde(skip)]
+    pub sure: RelaySet,
     /// The lives that the disk knew when it could not be proved current.
     lives_before: Option<Incarnations>,
     restored_unix_s: Option<u64>,
+    is_lost: bool,
+    /// When a recovery of such a disk, or of a lost one, last ended without two peers that were sure.
+    unsure_unix_s: Option<u64>,
 }
 
 impl Doubts {
@@ -24,17 +30,42 @@ impl Doubts {
         self.lives_before.get_or_insert(lives);
     }
 
-    /// If nearly all relays have started anew together, all may have lost the same epochs.
+    pub fn note_lost(&mut self) {
+        self.is_lost = true;
+    }
+
+    /// If nearly all relays have started anew together, all may have lost the same epochs. New lives also come from
+    /// rotations, moves and reboots in turn, which only the peers can tell from that. One of them may lie.
     pub fn note_recovered(&mut self, lives: Incarnations, unix_s: u64) {
         self.is_founding = false;
-        let Some(before) = self.lives_before.take() else { return };
-        if before.iter().zip(&lives).filter(|(before, now)| before < now).count() >= RELAYS - 1 {
+        let (before, was_lost) = (self.lives_before.take(), std::mem::take(&mut self.is_lost));
+        if std::mem::take(&mut self.sure).len() > 1 || before.is_none() && !was_lost {
+            return;
+        }
+        self.unsure_unix_s = Some(unix_s);
+        if before.iter().flatten().zip(&lives).filter(|(before, now)| before < now).count() >= RELAYS - 1 {
             self.restored_unix_s = Some(unix_s);
         }
     }
 
     /// Whether devices may hold epochs that no relay remembers.
     pub fn may_be_restored(&self, unix_s: u64) -> bool {
-        self.restored_unix_s.is_some_and(|at| unix_s < at + HANDING_BACK.as_secs())
+        is_recent(self.restored_unix_s, unix_s)
     }
+
+    pub fn was_ever_restored(&self) -> bool {
+        self.restored_unix_s.is_some()
+    }
+
+    /// Whether the relays cannot all have been restored, by this disk's own proof or the word of two that are sure.
+    pub fn is_sure(&self, unix_s: u64) -> bool {
+        !self.is_founding
+            && !self.is_lost
+            && self.lives_before.is_none()
+            && !is_recent(self.unsure_unix_s, unix_s)
+    }
+}
+
+fn is_recent(then_unix_s: Option<u64>, unix_s: u64) -> bool {
+    then_unix_s.is_some_and(|at| unix_s < at + HANDING_BACK.as_secs())
 }

@@ -117,6 +117,7 @@ impl Memory {
             memory.doubts.note_unproven(memory.lives());
         }
         if boot == Boot::Lost {
+            memory.doubts.note_lost();
             memory.disown_votes();
             memory.custody.disown_kept_votes();
             if memory.is_new {
@@ -320,6 +321,12 @@ impl Memory {
             Subject::Group(group) => self.find_group(host, group),
             Subject::From(from) => self.find_page(host, from, &announcement.statement.shards),
         };
+        if matches!(subject, Subject::From(_))
+            && host.federation().features.contains(Features::SAFEGUARDS)
+            && self.doubts.is_sure(host.clock().unix_s)
+        {
+            host.send(peer, EpochPeerMessage::Unrestored { nonce: announcement.statement.nonce });
+        }
         let known = self.ledger.all().cloned().collect();
         let report = Report { nonce: announcement.statement.nonce, known, findings };
         let (Subject::Group(group) | Subject::From(group)) = subject;
@@ -477,6 +484,10 @@ impl Memory {
         moved.retain(|tenure| tenure.since > self.map_version);
         moved.iter().for_each(|tenure| self.custody.forget_once_whole(&tenure.shards));
         let map_version = federation.operator(self.relay).map_version;
+        if map_version < self.map_version {
+            // The seat has been taken anew, so its tenures no longer tell who has voted since.
+            self.custody.disown_kept_votes();
+        }
         self.gathering.take_if(|_| map_version != self.map_version);
         self.map_version = map_version;
         self.unswept = self.unswept.and_then(|unswept| id_from(unswept, &self.owned));

@@ -302,6 +302,11 @@ impl Epochs {
             Message::Outdated(known) => self.memory.absorb(host, &known),
             Message::Report(report) => self.handle_report(host, from, Footing::Intact, report),
             Message::Gathered { footing, report } => self.handle_report(host, from, footing, *report),
+            Message::Unrestored { nonce } => {
+                if self.memory.attempt() == Some(nonce) && !self.memory.is_whole() {
+                    self.memory.doubts.sure.insert(from.relay);
+                }
+            }
             Message::AskPast if from.relay == host.id().relay => {
                 host.send_when_synced(from, Message::Past(Box::new(self.memory.past())))
             }
@@ -316,6 +321,11 @@ impl Epochs {
             Message::AskKept(_) | Message::Kept { .. } | Message::AskPast | Message::Past(_) => {}
         }
         self.sweep.follow(host, &self.memory);
+    }
+
+    /// Or rebooted together with the other relays, which looks the same.
+    pub fn was_ever_restored(&self) -> bool {
+        self.memory.doubts.was_ever_restored()
     }
 
     fn handle_report(&mut self, host: &mut impl Host, from: NodeId, footing: Footing, report: Report) {

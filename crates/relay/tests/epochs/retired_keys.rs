@@ -107,6 +107,36 @@ fn only_relays_that_may_all_have_been_restored_take_such_an_epoch_back() {
     assert_eq!([1, 3, 5].map(is_taken_after_reboots), [false, false, true]);
 }
 
+#[test]
+fn nor_does_a_relay_that_was_off_while_three_others_changed_their_keys() {
+    let mut world = World::new(41, 5);
+    let disk = world.stop(node(0));
+    let retired = [1, 2, 3].map(|seat| rotate(&mut world, seat));
+    world.start(node(0), disk, Boot::Unproven);
+    world.connect(0, node(0));
+    world.run_for(ms(3000));
+    let forged = forge(&mut world, &retired);
+    world.request(0, EpochRequest::Carry(vec![forged]));
+    world.run_for(ms(100));
+    assert_eq!(world.epoch_at(node(0)), Some(0), "the forged epoch was taken");
+}
+
+#[test]
+fn a_relay_that_starts_late_after_a_restore_of_all_takes_it_back() {
+    let mut world = World::new(41, 5);
+    let disks = [4, 3, 2, 1, 0].map(|seat| (seat, world.stop(node(seat))));
+    for (seat, disk) in disks {
+        world.start(node(seat), disk, Boot::Unproven);
+        world.connect(seat, node(seat));
+        world.run_for(ms(3000));
+    }
+    let retired = [1, 2, 3].map(|seat| rotate(&mut world, seat));
+    let epoch = forge(&mut world, &retired);
+    world.request(0, EpochRequest::Carry(vec![epoch]));
+    world.run_for(ms(100));
+    assert_eq!(world.epoch_at(node(0)), Some(1));
+}
+
 /// An open bug. A peer that passes on an old epoch looks the same.
 #[test]
 #[should_panic(expected = "the forged epoch was taken")]

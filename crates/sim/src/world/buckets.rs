@@ -27,6 +27,8 @@ pub struct SimBucket {
     calls: u32,
     /// These nodes have a `url` of their own, at which nothing answers.
     pub stranded: BTreeSet<u16>,
+    /// How often the operator has given its nodes another `url`.
+    pub moves: u32,
     pub failing_share: f64,
     /// Calls that fail have had their effect.
     pub loses_answers: bool,
@@ -85,7 +87,11 @@ impl World {
 
     pub(super) fn bucket_settings(&self, node: NodeId) -> Option<BucketSettings> {
         let endpoint = Hash::of("endpoint", &self.buckets.get(&node.relay)?.stranded.contains(&node.number));
-        Some(BucketSettings { id: Hash::of("bucket", &node.relay), endpoint, cache_bytes: 16 << 20 })
+        Some(BucketSettings {
+            id: Hash::of("bucket", &(node.relay, self.buckets[&node.relay].moves)),
+            endpoint,
+            cache_bytes: 16 << 20,
+        })
     }
 
     pub(super) fn call_bucket(&mut self, node: NodeId, life: u64, job: BucketJob) {

@@ -256,6 +256,22 @@ fn only_the_present_owner_deletes_strays() {
     world.settle();
 }
 
+/// Two federations of release 0.6 give a relay's folder one name if its key is the same.
+#[test]
+fn objects_of_another_federation_are_no_strays() {
+    let (mut other, ..) = stored(12);
+    let (mut world, ..) = stored(11);
+    let objects = &mut world.bucket(relay(1)).objects;
+    let stray = format!("{}0", objects.keys().next().unwrap());
+    objects.insert(stray.clone(), Default::default());
+    objects.append(&mut other.bucket(relay(1)).objects);
+    objects.values_mut().for_each(|(_, written_unix_s)| *written_unix_s = 0);
+    world.restart(relay(1));
+    world.run_until("the stray is gone", |world| !world.bucket(relay(1)).objects.contains_key(&stray));
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(world.bucket(relay(1)).objects.len(), 6, "it has erased the other federation's objects");
+}
+
 /// The keeper no longer owns the objects, and the heir has heard of the blob but has none of it.
 #[test]
 fn a_group_that_is_deleted_in_the_middle_of_its_move_leaves_the_bucket() {
@@ -310,6 +326,26 @@ fn operators_who_take_new_buckets_in_turn_lose_nothing() {
         assert!(world.bucket(relay(seat)).is_repaired(), "relay {seat} is level without its objects");
     }
     read_at(&mut world, 0, ann, group, blob);
+}
+
+/// Returns whether each relay has caught up, after all five have rebooted to find their buckets empty.
+fn levels_with_empty_buckets(is_first_bucket_new: bool) -> [bool; 5] {
+    let (mut world, ..) = stored(13);
+    for relay in RelayId::ALL {
+        world.power_off(relay);
+        world.bucket(relay).lose_all();
+    }
+    world.bucket(relay(0)).moves += u32::from(is_first_bucket_new);
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(60));
+    [0, 1, 2, 3, 4].map(|seat| status_at(&world, seat).is_level)
+}
+
+/// That is how it looks after a restore of disks from before an attachment was erased.
+#[test]
+fn restored_relays_do_not_wait_for_objects_that_all_have_erased() {
+    assert_eq!(levels_with_empty_buckets(false), [true; 5]);
+    assert_eq!(levels_with_empty_buckets(true), [false, true, true, true, true]);
 }
 
 #[test]

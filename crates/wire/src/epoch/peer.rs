@@ -127,6 +127,10 @@ pub enum EpochPeerMessage {
         footing: Footing,
         report: Box<Report>,
     },
+    /// Comes before a `Report` with this nonce: the sender is sure that the relays have not all been restored.
+    Unrestored {
+        nonce: u64,
+    },
 }
 
 /// What one disk knows of its node's part in the relay's votes.

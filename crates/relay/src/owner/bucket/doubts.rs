@@ -35,8 +35,8 @@ pub enum Prospect {
     #[default]
     Untried,
     Unobtainable,
-    /// The bucket has lost it, and no other relay has ever had its records. So they were not saved.
-    Unshared,
+    /// The bucket lacks it, and so does every other relay. Its records were never saved, or have been erased.
+    Nowhere,
 }
 
 impl Doubts {
@@ -53,7 +53,7 @@ impl Doubts {
     /// Of each object that this relay ought to have.
     pub fn prospects(&self) -> impl Iterator<Item = Prospect> {
         let all = self.0.values().flat_map(BTreeMap::values).map(|doubt| doubt.prospect);
-        all.filter(|prospect| *prospect != Prospect::Unshared)
+        all.filter(|prospect| *prospect != Prospect::Nowhere)
     }
 
     pub fn set_prospect(&mut self, topic: &Topic, object: &Object, prospect: Prospect) {

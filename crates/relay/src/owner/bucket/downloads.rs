@@ -71,6 +71,8 @@ struct Search {
     count: usize,
     /// How many have answered that they never had all its records.
     denials: usize,
+    /// How many have answered without them, for whatever reason.
+    failures: usize,
 }
 
 impl Reader {
@@ -224,6 +226,7 @@ impl<S: Store> Shared<S> {
             let denies = |page: &TopicPage| {
                 page.holding.heads.iter().all(|(log, head)| !log.is_kin_of(object.log) || head.position < end)
             };
+            search.failures += usize::from(has_failed);
             search.denials += usize::from(has_failed && pages.first().is_some_and(denies));
             return self.ask_peer(name, has_failed);
         }
@@ -304,9 +307,13 @@ impl<S: Store> Shared<S> {
 
     fn give_up(&mut self, name: String) {
         if let Some(wanted) = self.bucket.downloads.wanted.remove(&name) {
-            let is_unshared =
-                wanted.get == Get::Lost && wanted.search.is_some_and(|search| search.denials == RELAYS - 1);
-            let prospect = if is_unshared { Prospect::Unshared } else { Prospect::Unobtainable };
+            // Restored disks name objects that were erased after the backups. A new bucket's may be in the old one.
+            let may_be_erased = self.bucket.is_proven && self.epochs.was_ever_restored();
+            let prospect = match wanted.search.filter(|_| wanted.get == Get::Lost) {
+                Some(search) if search.denials == RELAYS - 1 => Prospect::Nowhere,
+                Some(search) if search.failures == RELAYS - 1 && may_be_erased => Prospect::Nowhere,
+                _ => Prospect::Unobtainable,
+            };
             self.bucket.doubts.set_prospect(&wanted.topic, &wanted.object, prospect);
             let rest = if wanted.get == Get::Lost { SEARCH_AGAIN } else { RETRY };
             self.bucket.downloads.resting.insert(name, self.cx.now() + rest);

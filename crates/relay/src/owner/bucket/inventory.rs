@@ -215,10 +215,13 @@ impl<S: Store> Shared<S> {
 
     fn note_unnamed(&mut self, object: Listed) {
         let Some((topic, _)) = objects::parse_name(&object.name) else { return };
+        // Older federations may share a folder, and a deleted group is still known.
+        let is_own = topic.group().is_some_and(|group| self.standing(group).is_some());
         let is_old = object.written_unix_s.saturating_add(STRAY_AFTER.as_secs()) < self.cx.clock.unix_s;
         if self.peek(&topic, |state, _| state.is_gone()) {
             self.review_after(topic, Duration::ZERO);
         } else if let (strays, found_at) = &mut self.bucket.inventory.strays
+            && is_own
             && is_old
             && strays.len() < MOST_STRAYS
         {

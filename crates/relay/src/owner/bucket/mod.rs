@@ -31,8 +31,11 @@ pub use self::job::{BucketDone, BucketJob};
 use self::job::{Outcome, Work};
 pub use self::timers::READER_WAITS;
 use self::uploads::Uploads;
+use super::rows::Table;
 use super::{Owner, Shared};
 use crate::{BucketStatus, Output};
+
+const PROVEN_ROW: &[u8] = b"proven bucket";
 
 #[derive(Debug, Clone, Copy)]
 pub struct BucketSettings {
@@ -47,6 +50,8 @@ pub struct BucketState {
     /// `None` at a node that keeps all blobs on its disk.
     id: Option<Hash>,
     pub(super) endpoint: Option<Hash>,
+    /// Whether this is the bucket that last had all the node's objects.
+    is_proven: bool,
     cache: Cache,
     uploads: Uploads,
     downloads: Downloads,
@@ -111,6 +116,8 @@ impl<S: Store> Owner<S> {
         shared.bucket = BucketState {
             id: Some(settings.id),
             endpoint: Some(settings.endpoint),
+            is_proven: Table::Repairing.get(&shared.store, PROVEN_ROW)
+                == Some((settings.id, settings.endpoint)),
             cache: Cache::new(settings.cache_bytes),
             ..BucketState::default()
         };
@@ -134,6 +141,7 @@ impl<S: Store> Owner<S> {
             // Nothing is left to try again, so no call would end these.
             self.shared.bucket.failing.retain(|call| *call == Call::List);
         }
+        self.shared.note_proven_bucket();
         self.shared.take_inventory();
         self.shared.check_one_object();
         if has_all_rows && self.has_all_records() {
@@ -183,6 +191,17 @@ impl<S: Store> Owner<S> {
 impl<S: Store> Shared<S> {
     fn ask_bucket(&mut self, work: Work) {
         self.cx.outputs.push_back(Output::Bucket(BucketJob(work)));
+    }
+
+    fn note_proven_bucket(&mut self) {
+        let bucket = &mut self.bucket;
+        if let Some(place) = bucket.id.zip(bucket.endpoint)
+            && !bucket.is_proven
+            && bucket.stock() == Stock::Whole
+        {
+            bucket.is_proven = true;
+            Table::Repairing.put(&mut self.store, PROVEN_ROW, &place);
+        }
     }
 
     fn note_result<T>(&mut self, call: Call, result: Result<T, BucketError>) -> Option<T> {
