@@ -10,7 +10,7 @@ use tessellate_storage::Store;
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
-use tessellate_wire::{NodeId, Shard, Shards};
+use tessellate_wire::{Features, NodeId, Shard, Shards};
 
 use super::Owner;
 
@@ -25,7 +25,10 @@ impl<S: Store> Owner<S> {
     pub fn vouch(&mut self, shards: &Shards) {
         let mut shards = shards - &self.shedding.released;
         self.run_epochs(|epochs, host| shards = epochs.vouch(host, &shards));
-        self.follower.filling.note_filled(&mut self.shared.store, &shards);
+        // Otherwise the word counts only beside every other disk, for records as for votes.
+        if !self.shared.cx.federation.features.contains(Features::SAFEGUARDS) {
+            self.follower.filling.note_filled(&mut self.shared.store, &shards);
+        }
     }
 
     /// Earlier releases left behind the shards that a node gave up. Those are erased only after a handover too.

@@ -604,10 +604,27 @@ fn a_vouch_for_an_emptied_disk_counts_for_nothing() {
 
 #[test]
 fn an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled() {
+    assert_eq!(fill_after_a_vouch(false), Some(Fill::Lost));
+}
+
+#[test]
+fn nor_does_an_old_copy() {
+    assert_eq!(fill_after_a_vouch(true), Some(Fill::Lost));
+}
+
+fn fill_after_a_vouch(has_backup: bool) -> Option<Fill> {
     let mut world = World::new(1);
     world.settle();
+    let backup = has_backup.then(|| world.copy_disk(node(0, 0)));
+    if has_backup {
+        let [ann] = world.add_users();
+        world.group_of(ann, &[]);
+    }
     (0..5).for_each(|seat| world.kill(relay(seat)));
-    world.wipe(relay(0));
+    match backup {
+        Some(backup) => world.restore_disk(node(0, 0), backup),
+        None => world.wipe(relay(0)),
+    }
     (0..2).for_each(|seat| world.start(relay(seat)));
     world.feed_node(node(0, 0), |core| core.vouch(&tessellate_wire::Shards::all()));
     let listed = Rc::new(Cell::new(None));
@@ -621,7 +638,7 @@ fn an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled() {
         Fate::Deliver
     });
     world.run_until("it lists its topics", |_| listed.get().is_some());
-    assert_eq!(listed.get(), Some(Fill::Lost));
+    listed.get()
 }
 
 /// Three relays give their shards to new nodes and take them back, while the first nodes are down.
