@@ -103,7 +103,6 @@ None of these is a confirmed bug.
 - A user who was added and removed before its device joined could not clear the group after a discard.
 - After a thief's `revoke A --keep C`, a pardon of A no longer brings back the devices between A and C.
 - A device of 0.6 that has lately made a link code times out in `sync` in a group under the newest rules, and is not told to upgrade.
-- `status --all --wait` retries on "newer key", which no wait mends. A relay that is replaced under its name does not exit if its nodes can read the new key.
 - Concurrent edits deleted whole blocks in BlockNote, and Tiptap lost marks on hard breaks. These look like the bindings' faults, but had no control.
 - In the app, undoing two restores left two labels on a box, and a viewer gets another banner each time that it opens an editor's link.
 - One run of `audit/narrow.py` stalled for 13.7 s in its calm phase.
@@ -113,9 +112,6 @@ None of these is a confirmed bug.
 ### From reading
 
 - A share may skip a board that only other relays list, if the proving fetch at a lagging relay is empty (`look_for_proof`).
-- After over 24 trims in two hours, a refilled relay may lack the epoch of a merged trim whose signers have left.
-- A relay that is off while three others rotate keys or move shards may take all for restored, and accept retired keys for 90 days (`Doubts::note_recovered`).
-- `vouch` marks shards as filled at once, so only their votes are checked, and not their records.
 - `strayLogs` may delete a live log if the first is empty and a restore has left a later manifest.
 - Over 256 unknown strings of 64 digits can crowd a real attachment out of a version.
 - A viewer whose editor tidies the document costs a round of witnesses up to once a second.

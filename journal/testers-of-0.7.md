@@ -161,7 +161,6 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 ### From reading
 
 - The package's `saved` does not wait for another's unsaved copy of preloaded content.
-- Operators' commands ignore the lasting name, which has no trunk port. With a file that names no living node, they fail until it is merged.
 
 ### What the fixes' authors would do next
 

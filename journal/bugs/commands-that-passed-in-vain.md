@@ -6,6 +6,6 @@
 
 **Cause.** The first took a node that refused its key for one that was down. The second read only the named file, and `node --check` did not look at the folder.
 
-**Fix.** The first and the last refuse. `amend` also goes by what the nodes on its machine have learned. It has no key with which to ask a node, so it still cannot tell if their folders are neither beside the file nor in the usual place.
+**Fix.** The first and the last refuse. `amend` [asks the relays](../asking-for-the-newest-federation.md) for their newest file.
 
-**Tests.** `a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out` and `a_check_refuses_a_data_folder_that_cannot_be_made`.
+**Tests.** `a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out`, `a_list_of_token_keys_that_the_relays_have_left_behind_is_not_applied_in_vain` and `a_check_refuses_a_data_folder_that_cannot_be_made`.

@@ -8,8 +8,10 @@
 
 **Fix.** `endorse` and `amend` refuse a rotation with an older map. A proposal that gives a seat to the same name anew says so, since its map is rightly the first. `endorse` also refuses a replacement that fewer than three relays could fill.
 
-**Still open.** A second model tester ran `amend` on another operator's file, which never has the newer map, and the relay was out again. No check of a file can close that, and `amend` holds no key with which to ask a node. We had nodes sign their newer map with the new key, and undid that, since it served [a retired key](retired-key-gets-its-map-signed.md) and [a replaced machine](sleeping-node-takes-the-map-back.md) too. [The patch](rotation-takes-the-map-back.patch) keeps it. Refusing maps during a rotation would keep an operator from replacing a dead machine.
+**A second find.** A model tester ran `amend` on another operator's file, which never has the newer map, and the relay was out again. No check of a file can close that. We had nodes sign their newer map with the new key, and undid that, since it served [a retired key](retired-key-gets-its-map-signed.md) and [a replaced machine](sleeping-node-takes-the-map-back.md) too. [The patch](rotation-takes-the-map-back.patch) keeps it.
 
-**Test.** `nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file` is expected to fail. The fixed part has `a_rotation_that_would_take_the_map_back_is_refused` and `no_operator_is_replaced_while_too_few_others_could_refill_its_seat`.
+**Its fix.** `amend` [asks the relays](../asking-for-the-newest-federation.md) for their newest file first, and refuses the outdated proposal. A map that is signed in the seconds between that and the change's arrival is still void.
 
-**Cost.** A replacement under the same name needs release 0.7 for all three commands.
+**Test.** `nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file`, `a_rotation_that_would_take_the_map_back_is_refused` and `no_operator_is_replaced_while_too_few_others_could_refill_its_seat`.
+
+**Cost.** A replacement under the same name needs release 0.7 for all three commands. `amend` needs two relays in reach, or `--unchecked`.

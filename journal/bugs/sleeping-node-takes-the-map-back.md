@@ -10,4 +10,4 @@
 
 **Test.** `a_node_signs_no_map_of_a_retired_key_with_the_new_one` covers the cause.
 
-**Cost.** [A rotation can take a map back](rotation-takes-the-map-back.md) again, as in 0.6.0.
+**Cost.** [A rotation could take a map back](rotation-takes-the-map-back.md) again, until that was fixed in another way.

@@ -11,7 +11,6 @@ use tessellate_wire::{Hash, UserId};
 
 use crate::mailbox::{Input, Mailbox};
 use crate::timers::COMPARE_BLOCKLISTS_EVERY;
-use crate::trunk::Caller;
 use crate::{Home, files};
 
 /// A node that starts or leaves hears from this many, since one of them may have been away too.
@@ -135,9 +134,7 @@ impl Keeper {
 
     /// Calls siblings in a random order, until so many have answered.
     fn compare(&self, home: &Home, answers: usize) {
-        let (signer, charter, routes) =
-            (home.signer.clone(), home.charter.clone(), home.config.routes.clone());
-        let caller = Caller { signer, charter, routes };
+        let caller = home.caller();
         let mut siblings: Vec<&NodeInfo> =
             caller.nodes().iter().filter(|node| node.number != home.id.number).collect();
         siblings.sort_by_cached_key(|_| files::random::<8>());

@@ -24,7 +24,7 @@ use crate::share::ShareGauge;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
-use crate::{Home, Report, files};
+use crate::{Home, Report, files, newest};
 
 /// Every other token is a session's number.
 pub const MAILBOX: Token = Token(usize::MAX - 1);
@@ -239,7 +239,7 @@ impl Driver {
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Order(call, order) => self.parts.orders.take(call, order),
             Arrival::Question(call, text) => {
-                self.parts.orders.answer(call, &text, self.parts.home.charter.federation.generation)
+                self.parts.orders.answer(call, &text, &self.parts.home.charter.federation)
             }
             Arrival::Charter(charter) => charters.push(charter),
         });
@@ -313,6 +313,7 @@ impl Driver {
         if let Err(error) = home.store_charter() {
             tracing::error!("{error:#}; trying again every second");
         }
+        newest::publish(&home.charter);
         self.parts.trunks.set_charter(now, home.charter.clone());
         self.parts.trunks.call_siblings(now);
         self.follow_charter(now);

@@ -12,7 +12,7 @@ use tessellate_wire::{Charter, NodeId, RelaySigner, Release, Shards};
 use crate::NodeFile;
 use crate::cluster::node_name;
 use crate::files::{self, KeyFile};
-use crate::trunk::TrunkConfig;
+use crate::trunk::{Caller, TrunkConfig};
 
 #[derive(Clone)]
 pub struct Home {
@@ -106,6 +106,14 @@ impl Home {
             listen: self.config.listen.trunks,
             routes: self.config.routes.clone(),
             max_packet_bytes: self.config.tuning.max_packet_bytes,
+        }
+    }
+
+    pub fn caller(&self) -> Caller {
+        Caller {
+            signer: self.signer.clone(),
+            charter: self.charter.clone(),
+            routes: self.config.routes.clone(),
         }
     }
 

@@ -18,6 +18,7 @@ mod jobs;
 mod mailbox;
 mod memory;
 mod metrics;
+pub mod newest;
 mod orders;
 mod process;
 pub mod report;
@@ -29,7 +30,7 @@ mod watcher;
 
 pub use blocklist::Blocklist;
 pub use config::NodeFile;
-pub use endorsements::Stance;
+pub use endorsements::{Backing, Stance};
 pub use home::Home;
 pub use orders::OrderRefused;
 pub use process::{check, run};

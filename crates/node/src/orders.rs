@@ -13,17 +13,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
 use tessellate_relay::Heaviest;
 use tessellate_trust::FederationFile;
-use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, Hash, RelayId};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{Charter, Federation, Hash, RelayId, RelaySigned};
 
 use crate::blocklist::{Blocklist, Keeper};
-use crate::endorsements::{Endorsements, Stance};
+use crate::endorsements::{Backing, Endorsements, Stance};
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::{CallId, Caller, LONGEST_CALL};
 use crate::{NodeFile, Report, process};
 
-const MAX_QUESTION_BYTES: usize = 256;
+const MAX_QUESTION_BYTES: usize = 1024;
 
 /// It travels as JSON, as does its answer, since the two ends may be of different releases. Each is safe to repeat.
 #[derive(Serialize, Deserialize)]
@@ -40,8 +40,8 @@ enum Order {
         unless_digest: Hash,
     },
     MergeBlocklist(Blocklist),
-    NoteEndorsement(Amendment),
-    /// Any relay's operator may ask this.
+    /// Any relay's operator may send this one and the next.
+    NoteBacking(RelaySigned<Backing>),
     SendStance {
         keys_hash: Hash,
     },
@@ -81,8 +81,8 @@ impl Caller {
         self.give(node, &Order::MergeBlocklist(list.clone()))
     }
 
-    pub fn note_endorsement(&self, node: &NodeInfo, amendment: &Amendment) -> anyhow::Result<()> {
-        self.give(node, &Order::NoteEndorsement(amendment.clone()))
+    pub fn note_backing(&self, relay: RelayId, node: &NodeInfo, backing: &Backing) -> anyhow::Result<()> {
+        self.give_at(relay, node, &Order::NoteBacking(self.signer.sign(backing.clone())))
     }
 
     pub fn stance(&self, relay: RelayId, node: &NodeInfo, keys_hash: Hash) -> anyhow::Result<Stance> {
@@ -114,7 +114,9 @@ pub struct Orders {
     config: PathBuf,
     mailbox: Mailbox,
     blocklist: Arc<Keeper>,
-    endorsements: Endorsements,
+    endorsements: Arc<Endorsements>,
+    /// For each relay, whether a thread is storing its operator's backing.
+    is_noting: [AtomicBool; RELAYS],
     wants_restart: AtomicBool,
 }
 
@@ -123,40 +125,60 @@ impl Orders {
         config: &Path,
         mailbox: Mailbox,
         blocklist: Arc<Keeper>,
-        endorsements: Endorsements,
+        endorsements: Arc<Endorsements>,
     ) -> Arc<Orders> {
         Arc::new(Orders {
             config: config.to_owned(),
             mailbox,
             blocklist,
             endorsements,
+            is_noting: Default::default(),
             wants_restart: AtomicBool::new(false),
         })
     }
 
-    /// An order may wait for the disk, so it gets a thread. Its answer comes through the mailbox.
     pub fn take(self: &Arc<Self>, call: CallId, order: Bytes) {
-        let orders = self.clone();
-        let answer = move || orders.reply(call, orders.carry_out(&order));
-        if let Err(error) = std::thread::Builder::new().name("order".into()).spawn(answer) {
-            tracing::warn!(%error, "cannot take the operator's order");
+        self.reply_later(call, move |orders| orders.carry_out(&order));
+    }
+
+    /// Another relay's operator gets one thread at most.
+    pub fn answer(self: &Arc<Self>, call: CallId, question: &[u8], federation: &Federation) {
+        let question = (question.len() <= MAX_QUESTION_BYTES).then(|| serde_json::from_slice(question));
+        match question {
+            Some(Ok(Order::SendStance { keys_hash })) => self.reply(call, self.stance(keys_hash, federation)),
+            Some(Ok(Order::NoteBacking(backing))) => {
+                let seat = backing.relay.index();
+                if !backing.statement.is_about(federation) || !backing.is_current(federation) {
+                    return self.reply(call, Err(anyhow::anyhow!("the node knows other keys")));
+                }
+                if self.is_noting[seat].swap(true, Ordering::SeqCst) {
+                    return self.reply(call, Err(anyhow::anyhow!("the node is busy")));
+                }
+                self.reply_later(call, move |orders| {
+                    let noted = orders.endorsements.note(backing);
+                    orders.is_noting[seat].store(false, Ordering::SeqCst);
+                    noted.map(|()| Value::Null)
+                });
+            }
+            _ => self.reply(call, Err(anyhow::anyhow!("you may give no order"))),
         }
     }
 
-    /// Another relay's operator gets no thread.
-    pub fn answer(&self, call: CallId, question: &[u8], generation: u32) {
-        let question = (question.len() <= MAX_QUESTION_BYTES).then(|| serde_json::from_slice(question));
-        self.reply(
-            call,
-            match question {
-                Some(Ok(Order::SendStance { keys_hash })) => self.stance(keys_hash, generation),
-                _ => Err(anyhow::anyhow!("you may give no order")),
-            },
-        );
+    /// The work may wait for the disk, so it gets a thread. Its answer comes through the mailbox.
+    fn reply_later(
+        self: &Arc<Self>,
+        call: CallId,
+        work: impl FnOnce(&Orders) -> anyhow::Result<Value> + Send + 'static,
+    ) {
+        let orders = self.clone();
+        let answer = move || orders.reply(call, work(&orders));
+        if let Err(error) = std::thread::Builder::new().name("order".into()).spawn(answer) {
+            tracing::warn!(%error, "cannot take an operator's order");
+        }
     }
 
-    fn stance(&self, keys_hash: Hash, generation: u32) -> anyhow::Result<Value> {
-        Ok(to_value(Stance { generation, endorsed: self.endorsements.following(keys_hash) })?)
+    fn stance(&self, keys_hash: Hash, federation: &Federation) -> anyhow::Result<Value> {
+        Ok(to_value(self.endorsements.stance(keys_hash, federation.generation))?)
     }
 
     fn reply(&self, call: CallId, outcome: anyhow::Result<Value>) {
@@ -186,9 +208,9 @@ impl Orders {
                 )?);
             }
             Order::MergeBlocklist(list) => self.blocklist.merge(&list)?,
-            Order::NoteEndorsement(amendment) => self.endorsements.note(amendment)?,
+            Order::NoteBacking(backing) => self.endorsements.note(backing)?,
             Order::SendStance { keys_hash } => {
-                return self.stance(keys_hash, self.mailbox.ask(Input::Home)?.charter.federation.generation);
+                return self.stance(keys_hash, &self.mailbox.ask(Input::Home)?.charter.federation);
             }
         }
         Ok(Value::Null)

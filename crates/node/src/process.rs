@@ -26,7 +26,7 @@ use crate::mailbox::{Input, Mailbox};
 use crate::orders::Orders;
 use crate::trunk::Trunks;
 use crate::watcher::Watcher;
-use crate::{Home, boot, files, memory, services};
+use crate::{Home, boot, files, memory, newest, services};
 
 /// Runs a node until SIGTERM or SIGINT, or until its operator's map has dropped it and its shards are handed over.
 ///
@@ -72,11 +72,14 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
+    newest::publish(&home.charter);
     let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), bucket, &mailbox)?;
-    let orders = Orders::new(config, mailbox.clone(), blocklist.clone(), Endorsements::load(&home.dir)?);
+    let endorsements = Endorsements::load(&home.dir)?;
+    endorsements.get_informed(home.id.relay, &mailbox)?;
+    let orders = Orders::new(config, mailbox.clone(), blocklist.clone(), endorsements);
     blocklist.clone().keep_comparing()?;
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;

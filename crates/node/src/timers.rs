@@ -16,6 +16,10 @@ pub const SHARE_EVERY: Duration = Duration::from_millis(200);
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
 /// A node compares its blocklist with one sibling's.
 pub const COMPARE_BLOCKLISTS_EVERY: Duration = Duration::from_secs(5);
+/// A new node asks another relay again which changes of keys have been endorsed.
+pub const ASK_FOR_ENDORSEMENTS_EVERY: Duration = Duration::from_secs(1);
+/// A command gives up on a connection to a relay, and then on that relay's newest federation.
+pub const ASK_FOR_NEWEST: Duration = Duration::from_secs(4);
 /// Either end gives up a request to the admin port.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a start on a lost disk: devices are let in. One that had just lost its session would take the first relay to

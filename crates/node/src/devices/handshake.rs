@@ -47,7 +47,9 @@ pub async fn shake_hands(
         bail!("the request came without TLS");
     }
     let upgraded = upgrade(&request);
-    let mut answer = upgraded.as_deref().unwrap_or(UPGRADE_REQUIRED).to_vec();
+    let federation = upgraded.is_err().then(|| crate::newest::answer(&request)).flatten();
+    let mut answer =
+        upgraded.as_deref().unwrap_or(federation.as_deref().unwrap_or(UPGRADE_REQUIRED)).to_vec();
     if let Some(tls) = &mut tls {
         tls.seal(&[], &std::mem::take(&mut answer), &mut answer)?;
     }

@@ -16,7 +16,7 @@ use tessellate_wire::{Charter, Features, Federation, PublicKey, RelayId, RelaySe
 use super::description::{Description, VERSION};
 use super::fleet::{Answer, Fleet};
 use super::seat::{Seat, SeatFiles, save_federation, take_up_learned};
-use super::{activating, rivals, token_keys};
+use super::{activating, consulting, rivals, token_keys};
 use crate::output;
 
 pub const OTHER_GENERATION: &str = "the proposal is for another federation or generation; `operator merge` the newest file, and propose from that";
@@ -69,6 +69,9 @@ pub enum Command {
         /// The federation file
         #[arg(long)]
         federation: PathBuf,
+        /// Ask no relay. Make sure yourself that the file has the newest maps and token keys
+        #[arg(long)]
+        unchecked: bool,
         proposal: PathBuf,
     },
     /// Bring a federation file up to date with whatever another copy proves to be newer
@@ -154,12 +157,8 @@ impl Command {
                     endorse(&fleet, &reports, &evidence, &path)
                 }
             },
-            Command::Amend { federation, proposal: path } => {
-                update(&federation, |charter| match Proposed::load(&path)? {
-                    Proposed::Features(features) => features.apply(charter),
-                    Proposed::TokenKeys(keys) => keys.apply(charter),
-                    Proposed::SeatKey => Proposal::load(&path, &charter.federation)?.apply(charter),
-                })
+            Command::Amend { federation, unchecked, proposal } => {
+                update(&federation, |charter| amend(charter, &proposal, unchecked))
             }
             Command::Merge { federation, other } => {
                 update(&federation, |_| Ok(FederationFile::load(&other)?.charter))
@@ -169,18 +168,21 @@ impl Command {
 }
 
 impl Proposal {
-    fn load(path: &Path, federation: &Federation) -> anyhow::Result<Proposal> {
-        let proposal: Proposal = toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION))?;
-        let Amendment { follows, key, seat } = proposal.change.amendment;
+    fn load(path: &Path) -> anyhow::Result<Proposal> {
+        Ok(toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION))?)
+    }
+
+    fn checked(self, federation: &Federation) -> anyhow::Result<Proposal> {
+        let Amendment { follows, key, seat } = self.change.amendment;
         ensure!(follows == federation.keys_hash(), OTHER_GENERATION);
-        ensure!(key == proposal.description.clone().checked()?.key, "the proposal names two keys");
-        let (proposed, present) = (proposal.description.operator(), federation.operator(seat).after_plan());
+        ensure!(key == self.description.clone().checked()?.key, "the proposal names two keys");
+        let (proposed, present) = (self.description.operator(), federation.operator(seat).after_plan());
         ensure!(
-            !proposal.is_rotation(federation) || proposed.map_version >= present.map_version,
+            !self.is_rotation(federation) || proposed.map_version >= present.map_version,
             "{} has changed its nodes since it proposed this key, and has to make a new proposal",
             present.name
         );
-        Ok(proposal)
+        Ok(self)
     }
 
     fn is_rotation(&self, federation: &Federation) -> bool {
@@ -194,6 +196,30 @@ impl Proposal {
         amended.federation.relays[seat] = Operator { keys, ..self.description.operator() };
         amended.map_signatures[seat] = self.description.map_signature;
         Ok(amended)
+    }
+}
+
+/// Running nodes would take an outdated proposal's map, and ignore an outdated list of token keys.
+fn amend(charter: &Charter, path: &Path, unchecked: bool) -> anyhow::Result<Charter> {
+    let (proposed, mut newest) = (Proposed::load(path)?, charter.clone());
+    if !unchecked && !matches!(proposed, Proposed::Features(_)) {
+        // One of them may hide what is new.
+        let is_enough = |reached: &RelaySet| reached.len() > 1;
+        ensure!(
+            is_enough(&rivals::repeat_until(|| consulting::take_up_newest(&mut newest), is_enough)),
+            "fewer than two relays answer; pass --unchecked if you are sure that your federation file is current"
+        );
+    }
+    match proposed {
+        Proposed::Features(features) => features.apply(&newest),
+        Proposed::TokenKeys(keys) => keys.apply(&newest),
+        Proposed::SeatKey => {
+            let proposal = Proposal::load(path)?;
+            if newest.amendments.iter().any(|passed| passed.amendment == proposal.change.amendment) {
+                return Ok(newest);
+            }
+            proposal.checked(&newest.federation)?.apply(&newest)
+        }
     }
 }
 
@@ -244,7 +270,7 @@ fn sign_unrivalled(fleet: &Fleet, amendment: &Amendment, is_checked: bool) -> an
     // Nodes of release 0.6 can neither note an endorsement nor tell of one.
     if !caller.charter.federation.features.contains(Features::SAFEGUARDS) || !is_checked {
         let signature = fleet.seat.endorse(amendment)?;
-        rivals::tell_nodes(&caller, amendment);
+        rivals::tell_relays(&caller, amendment);
         return Ok(signature);
     }
     rivals::ensure_none(&caller, amendment)?;
@@ -270,7 +296,7 @@ fn endorse(
 ) -> anyhow::Result<()> {
     let seat = &fleet.seat;
     let federation = &seat.file.charter.federation;
-    let mut proposal = Proposal::load(path, federation)?;
+    let mut proposal = Proposal::load(path)?.checked(federation)?;
     ensure!(
         proposal.is_rotation(federation)
             || reports.iter().all(|it| could_refill(proposal.change.amendment.seat, it)),

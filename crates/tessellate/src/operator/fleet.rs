@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use serde::Deserialize;
-use tessellate_node::trunk::Caller;
+use tessellate_node::trunk::{Caller, NewerKey};
 use tessellate_node::{Report, files};
 use tessellate_trust::toml_file;
 use tessellate_wire::federation::NodeInfo;
 
+use super::consulting;
 use super::seat::{Seat, SeatFiles};
 
 /// Each takes a thread and two descriptors.
@@ -90,9 +91,21 @@ impl Fleet {
         loop {
             let nodes = self.seat.operator().nodes.to_vec();
             let reports = self.learn_from(&nodes);
+            if reports.iter().all(|it| it.outcome.as_ref().is_err_and(|error| !error.is::<NewerKey>())) {
+                self.look_elsewhere();
+            }
             if *self.seat.operator().nodes == nodes {
                 return reports;
             }
+        }
+    }
+
+    /// Every node in the file may have been replaced. The lasting name and the other relays lead to today's.
+    fn look_elsewhere(&mut self) {
+        let mut newest = self.seat.file.charter.clone();
+        consulting::take_up_newest(&mut newest);
+        if self.seat.adopt_key_of(&newest) {
+            self.seat.file.charter = newest;
         }
     }
 

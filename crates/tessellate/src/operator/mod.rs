@@ -4,6 +4,7 @@ mod activating;
 mod amending;
 mod apply;
 mod cluster;
+mod consulting;
 mod description;
 mod fleet;
 mod forming;

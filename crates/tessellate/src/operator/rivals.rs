@@ -1,15 +1,18 @@
 //! Making sure that no rival of an amendment can pass, even if one operator endorses both.
 //!
-//! Each of the two would need two honest operators. Each of those tells its own nodes first and asks the other relays
+//! Each of the two would need two honest operators. Each of those tells the relays first and asks them
 //! afterwards, so the last of the four finds only two that have endorsed no rival, where it needs three.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use tessellate_node::cluster::node_name;
 use tessellate_node::trunk::Caller;
-use tessellate_wire::RelayId;
+use tessellate_node::{Backing, Stance};
 use tessellate_wire::charter::Amendment;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{Features, NodeId, RelayId, RelaySigned};
 
 use super::fleet::ask_each;
 use super::status::POLL;
@@ -27,10 +30,8 @@ enum Finding {
 pub fn ensure_none(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()> {
     let own = caller.signer.relay;
     let ask_all = || {
-        std::thread::scope(|scope| {
-            let calls = RelayId::ALL.map(|relay| scope.spawn(move || ask(caller, relay, amendment)));
-            calls.map(|call| call.join().expect("a call does not panic"))
-        })
+        let stances = at_each_relay(|relay| ask(caller, relay, amendment));
+        RelayId::ALL.map(|relay| judge(caller, relay, amendment, &stances))
     };
     let others = |findings: &[Finding], wanted: Finding| -> Vec<&str> {
         let relays = own.others().filter(|relay| findings[relay.index()] == wanted);
@@ -55,22 +56,38 @@ pub fn ensure_none(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()>
     }
 }
 
-/// Over half of the relay's nodes must note it, so that any half has one of them.
+/// Over half of the relay's own nodes must note it, so that any half has one of them. So must three other relays,
+/// from which a new node gets it back.
 pub fn declare(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()> {
-    let is_noted = |failures: &Vec<anyhow::Error>| 2 * failures.len() < caller.nodes().len();
-    let mut failures = repeat_until(|| tell_nodes(caller, amendment), is_noted);
-    if is_noted(&failures) {
-        return Ok(());
+    let (own, federation) = (caller.signer.relay, &caller.charter.federation);
+    let is_noted_at = |relay: RelayId, failures: &[Vec<anyhow::Error>]| {
+        2 * failures[relay.index()].len() + usize::from(relay == own)
+            <= federation.operator(relay).nodes.len()
+    };
+    let is_noted = |failures: &[Vec<anyhow::Error>; _]| {
+        is_noted_at(own, failures) && own.others().filter(|it| is_noted_at(*it, failures)).count() >= MAJORITY
+    };
+    let mut failures = repeat_until(|| tell_relays(caller, amendment), is_noted);
+    match [own].into_iter().chain(own.others()).find(|relay| !is_noted_at(*relay, &failures)) {
+        Some(relay) if !is_noted(&failures) => Err(failures[relay.index()].remove(0).context(
+            "most of your nodes and three other relays must note the endorsement, unless you pass --unchecked",
+        )),
+        _ => Ok(()),
     }
-    Err(failures
-        .remove(0)
-        .context("most of your nodes must note the endorsement, unless you pass --unchecked"))
 }
 
-/// Returns the failures.
-pub fn tell_nodes(caller: &Caller, amendment: &Amendment) -> Vec<anyhow::Error> {
-    let answers = ask_each(caller, caller.nodes(), |caller, node| caller.note_endorsement(node, amendment));
-    answers.into_iter().filter_map(|answer| Some(answer.outcome.err()?.context(answer.name))).collect()
+/// Returns each relay's failures.
+pub fn tell_relays(caller: &Caller, amendment: &Amendment) -> [Vec<anyhow::Error>; RELAYS] {
+    let (backing, federation) = (Backing { amendment: amendment.clone() }, &caller.charter.federation);
+    at_each_relay(|relay| {
+        if relay != caller.signer.relay && !federation.features.contains(Features::SAFEGUARDS) {
+            return Vec::new();
+        }
+        let nodes = &federation.operator(relay).nodes;
+        let answers = ask_each(caller, nodes, |caller, node| caller.note_backing(relay, node, &backing));
+        let name = |node: &NodeInfo| node_name(federation, NodeId { relay, number: node.number });
+        answers.into_iter().filter_map(|it| Some(it.outcome.err()?.context(name(&it.node)))).collect()
+    })
 }
 
 /// Returns the last outcome if none is good in time.
@@ -85,18 +102,39 @@ pub fn repeat_until<T>(mut attempt: impl FnMut() -> T, is_good: impl Fn(&T) -> b
     }
 }
 
-fn ask(caller: &Caller, relay: RelayId, amendment: &Amendment) -> Finding {
-    let federation = &caller.charter.federation;
-    let nodes = &federation.operator(relay).nodes;
+fn at_each_relay<T: Send>(call: impl Fn(RelayId) -> T + Sync) -> [T; RELAYS] {
+    let call = &call;
+    std::thread::scope(|scope| {
+        let calls = RelayId::ALL.map(|relay| scope.spawn(move || call(relay)));
+        calls.map(|call| call.join().expect("a call does not panic"))
+    })
+}
+
+fn ask(caller: &Caller, relay: RelayId, amendment: &Amendment) -> Vec<Stance> {
+    let nodes = &caller.charter.federation.operator(relay).nodes;
     let answers = ask_each(caller, nodes, |caller, node| caller.stance(relay, node, amendment.follows));
-    let stances = Vec::from_iter(answers.into_iter().flat_map(|answer| answer.outcome));
-    let has_rival = stances.iter().any(|stance| match &stance.endorsed {
-        Some(endorsed) => endorsed != amendment,
-        None => stance.generation > federation.generation,
-    });
-    match 2 * stances.len() >= nodes.len() {
-        _ if has_rival => Finding::Rival,
-        true => Finding::Clear,
-        false => Finding::Unheard,
+    answers.into_iter().flat_map(|answer| answer.outcome).collect()
+}
+
+/// Any relay can show what an operator has backed. Only that operator's own nodes can say that it has backed nothing.
+fn judge(caller: &Caller, relay: RelayId, amendment: &Amendment, all: &[Vec<Stance>; RELAYS]) -> Finding {
+    let (federation, stances) = (&caller.charter.federation, &all[relay.index()]);
+    let is_rival = |backing: &RelaySigned<Backing>| {
+        backing.relay == relay
+            && backing.statement.amendment != *amendment
+            && backing.statement.is_about(federation)
+            && backing.is_current(federation)
+    };
+    let has_moved_on = |stance: &Stance| {
+        stance.generation > federation.generation && stance.backings.iter().all(|it| it.relay != relay)
+    };
+    let mut backings = all.iter().flatten().flat_map(|stance| stance.backings.iter().take(RELAYS));
+    let informed = stances.iter().filter(|stance| stance.is_informed).count();
+    if backings.any(is_rival) || stances.iter().any(has_moved_on) {
+        Finding::Rival
+    } else if 2 * informed >= federation.operator(relay).nodes.len() {
+        Finding::Clear
+    } else {
+        Finding::Unheard
     }
 }

@@ -9,7 +9,7 @@ use tessellate_node::files::{self, KeyFile};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::{LastingName, PublicKey, RelaySigner, Signature};
+use tessellate_wire::{Charter, LastingName, PublicKey, RelaySigner, Signature};
 
 use super::description::VERSION;
 
@@ -69,6 +69,12 @@ impl Seat {
 
     pub fn operator(&self) -> &Operator {
         self.file.charter.federation.operator(self.signer.relay)
+    }
+
+    /// Returns whether the file of keys has the seat's current one in this charter.
+    pub fn adopt_key_of(&mut self, charter: &Charter) -> bool {
+        let signer = self.keys.signer(&charter.federation).filter(|it| it.relay == self.signer.relay);
+        signer.map(|signer| self.signer = signer).is_some()
     }
 
     /// Keeps other commands that take it from signing with this copy of the keys, until the file is dropped.

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tessellate_node::Report;
+use tessellate_node::trunk::NewerKey;
 use tessellate_trust::FederationFile;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{Features, NodeId, Release};
@@ -60,6 +61,7 @@ fn show_all(mut fleet: Fleet, wait: Option<Duration>, is_json: bool) -> anyhow::
         let answers = fleet.survey();
         let edition = fleet.seat.file.charter.federation.edition();
         let fault = |answer: &Answer<Report>| match &answer.outcome {
+            Err(error) if error.is::<NewerKey>() => Some(error.to_string()),
             Err(_) => Some("out of reach".into()),
             Ok(_) if wait.is_none() => None,
             Ok(report) if edition.is_ahead_of(&report.edition) => Some("has an older federation file".into()),
@@ -69,7 +71,8 @@ fn show_all(mut fleet: Fleet, wait: Option<Duration>, is_json: bool) -> anyhow::
             .iter()
             .filter_map(|answer| Some(format!("{}: {}", answer.name, fault(answer)?)))
             .collect();
-        if faults.is_empty() || start.elapsed() >= wait.unwrap_or_default() {
+        let is_hopeless = answers.iter().any(|it| it.outcome.as_ref().is_err_and(|it| it.is::<NewerKey>()));
+        if faults.is_empty() || is_hopeless || start.elapsed() >= wait.unwrap_or_default() {
             break (answers, faults);
         }
         std::thread::sleep(POLL);

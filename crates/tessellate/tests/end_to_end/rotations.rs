@@ -150,13 +150,13 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
     };
     add("old.toml", "--ask nodes/tokyo-0/node.toml").expect_failure("newer keys");
     add("old.toml", "--gateway-only").expect_failure("newer key");
+    let wait = "status --all --wait 600 --federation old.toml --keys nodes/tokyo-0/operator.keys";
+    assert!(operator(&relays.cluster.dir, wait).expect(1).contains("newer key"));
     add("old.toml", "--unchecked").expect(0);
     add("federation.toml", "--unchecked").expect(0);
 }
 
-/// An open bug. `amend` holds no key with which to ask the nodes for their map.
 #[test]
-#[should_panic(expected = "the map has gone back")]
 fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
     for is_running in [true, false] {
         let mut relays = Relays::start();
@@ -170,6 +170,11 @@ fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
         run(&format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address()));
         relays.wait_until(|report| report.edition.map_versions[2] == 2);
         relays.kill((!is_running).then_some(2));
+        operator(&dir, "amend --federation old.toml proposal.toml").expect_failure("a new proposal");
+        relays.restart((!is_running).then_some(2));
+        fs::write(dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo")))).unwrap();
+        [0, 1, 3].iter().for_each(|at| _ = run(&format!("endorse {} proposal.toml", seat(REGIONS[*at]))));
+        relays.kill((!is_running).then_some(2));
         run("amend --federation old.toml proposal.toml");
         relays.wait_until(|report| report.edition.generation == 1);
         relays.restart((!is_running).then_some(2));
@@ -177,7 +182,42 @@ fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
         for node in &relays.cluster.nodes {
             assert_eq!(node.report().unwrap().edition.map_versions[2], 2, "the map has gone back");
         }
+        run("amend --federation federation.toml proposal.toml");
     }
+}
+
+#[test]
+fn a_list_of_token_keys_that_the_relays_have_left_behind_is_not_applied_in_vain() {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..0);
+    let dir = relays.cluster.dir.clone();
+    let run = |line: &str| operator(&dir, line);
+    for proposal in ["first.toml", "second.toml"] {
+        let key = run("keygen --add --keys maker.keys").expect(0);
+        let text = run(&format!("propose-token-keys --federation federation.toml {key}")).expect(0);
+        fs::write(dir.join(proposal), text).unwrap();
+        REGIONS[..3].iter().for_each(|name| _ = run(&format!("endorse {} {proposal}", seat(name))).expect(0));
+    }
+    run("amend --federation federation.toml second.toml").expect(0);
+    relays.wait_until(|report| report.edition.token_keys.is_some());
+    run("amend --federation old.toml first.toml").expect_failure("a later list");
+    relays.kill(1..5);
+    run("amend --federation old.toml second.toml").expect_failure("fewer than two");
+    run("amend --federation old.toml --unchecked second.toml").expect(0);
+}
+
+#[test]
+fn commands_find_todays_nodes_from_a_file_whose_nodes_are_all_gone() {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..0);
+    let dir = relays.cluster.dir.clone();
+    relays.kill([4]);
+    let line = format!("replace-node {} --unchecked --number 0 --node {}", seat("sydney"), free_address());
+    operator(&dir, &line).expect(0);
+    let heir = start_new_node(&mut relays, &seat("sydney"), 1, "heir");
+    status_once_safe(&relays, heir);
+    let status = operator(&dir, "status --all --federation old.toml --keys nodes/sydney-0/operator.keys");
+    assert!(status.expect(0).contains("sydney-1"));
 }
 
 #[test]
@@ -250,6 +290,10 @@ fn no_operator_is_replaced_while_too_few_others_could_refill_its_seat() {
     fs::write(dir.join("proposal.toml"), propose_oslo(dir)).unwrap();
     operator(dir, &format!("endorse {} proposal.toml", seat("washington")))
         .expect_failure("fewer than three");
+    operator(dir, "keygen --add --keys nodes/sydney-0/operator.keys").expect(0);
+    let rotation = operator(dir, &format!("propose-key {}", seat("sydney"))).expect(0);
+    fs::write(dir.join("proposal.toml"), rotation).unwrap();
+    operator(dir, &format!("endorse {} proposal.toml", seat("washington"))).expect_failure("do not answer");
 }
 
 #[test]
@@ -287,7 +331,7 @@ fn one_lying_operator_cannot_fork_the_keys() {
     relays.kill([1, 2]);
     std::thread::scope(|scope| {
         scope.spawn(|| endorse(1, "first.toml").expect_failure("none of your nodes answers"));
-        endorse(4, "second.toml").expect_failure("do not answer");
+        endorse(4, "second.toml").expect_failure("only one may pass");
     });
     relays.restart([1, 2]);
     endorse(4, "second.toml").expect_failure("only one may pass");
@@ -297,15 +341,18 @@ fn one_lying_operator_cannot_fork_the_keys() {
     operator(&dir, "amend --federation federation.toml first.toml").expect(0);
 }
 
-/// An open bug. Nothing brings the note of an endorsement to a new node's folder.
 #[test]
-#[should_panic(expected = "both proposals can pass")]
 fn nor_can_it_once_an_endorser_has_a_new_machine() {
     let mut relays = Relays::start();
     endorse_rivals(&relays.cluster.dir);
-    relays.kill([1]);
-    fs::remove_file(relays.node(1).dir.join(files::ENDORSED)).unwrap();
-    relays.restart([1]);
+    // In the end no disk is left that the endorsers have told.
+    for node in 0..5 {
+        let notes = relays.node(node).dir.join(files::ENDORSED);
+        relays.kill([node]);
+        fs::remove_file(&notes).unwrap();
+        relays.restart([node]);
+        eventually(|| notes.exists());
+    }
     let second = || fs::read(relays.cluster.dir.join("second.toml")).unwrap();
     let before = second();
     _ = operator(&relays.cluster.dir, &format!("endorse {} second.toml", seat(REGIONS[4])));

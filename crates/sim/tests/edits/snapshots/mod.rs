@@ -3,6 +3,7 @@
 mod endorsements;
 mod freeing;
 mod loose_ends;
+mod merged_trims;
 mod presenting;
 mod questions;
 mod reading;
