@@ -122,6 +122,8 @@ fn a_vouch_does_not_outlive_its_store() {
         relays.restart([0]);
         relays.wait_until_repaired();
         assert_eq!(count(), 2, "a restored vouch was taken");
+        // Only the first sync uses a vouch up, and a node that needs no repair says so before that.
+        eventually(|| !vouch.exists());
         relays.kill([0]);
     }
 }
