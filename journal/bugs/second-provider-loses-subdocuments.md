@@ -6,8 +6,11 @@
 
 **Cause.** A provider left a subdocument to any provider that had not been destroyed. [An earlier fix](replaced-provider-drops-subdocuments.md) covered only the destruction of the first.
 
-**Fix.** A provider leaves a subdocument only to one that the app has made, and whose client is open. Otherwise it makes its own. That rule replaces the earlier fix.
+**Fix.** A provider leaves a subdocument only to one that the app has made. Otherwise it makes its own. That rule replaces the earlier fix.
+
+A second model tester broke the first form in two ways. It also took over from an app's own provider whose client had closed, and so copied a private page into the group. And the end of the older of two providers left `whenSynced` waiting for good.
+That tester also found that a closed client's provider silenced the report of unsaved edits. All three are fixed.
 
 **Test.** `subdocuments-node.test.ts`.
 
-**Cost.** Two providers of one document each have a provider for every loaded subdocument.
+**Cost.** Two providers of one document each have a provider for every loaded subdocument. While both are connected to one board, each edit is uploaded twice, as those of the outer document always were.

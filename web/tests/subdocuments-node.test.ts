@@ -63,3 +63,37 @@ test('a provider that syncs no subdocuments does not count on those of a closed 
   await assert.rejects(second.whenSaved(), { code: 'refused-work' });
   second.destroy();
 });
+
+test('nor on those that a closed client’s provider would make', async () => {
+  const [earlier, doc] = [await openAnother(), new Y.Doc()];
+  await new TessellateProvider(earlier, await earlier.createBoard(), doc, { subdocs: true }).whenSaved();
+  await earlier.close();
+  const second = new TessellateProvider(client, await client.createBoard(), doc);
+  doc.getMap<Y.Doc>().set('page', new Y.Doc()).getText().insert(0, 'words');
+  await assert.rejects(second.whenSaved(), { code: 'refused-work' });
+  second.destroy();
+});
+
+test('a subdocument with a private board stays out of the group after its client has closed', async () => {
+  const [owner, doc, page] = [await openAnother(), new Y.Doc(), new Y.Doc({ guid: 'page' })];
+  const [shared, own] = [await client.createBoard(), await owner.createBoard()];
+  const outer = new TessellateProvider(client, shared, doc, { subdocs: true });
+  doc.getMap().set('page', page);
+  await new TessellateProvider(owner, own, page).whenSaved();
+  await owner.close();
+  page.getText().insert(0, 'private');
+  await outer.whenSaved();
+  assert.equal(outer.providerOf(page), undefined);
+});
+
+test('a subdocument stays synced when the first of two providers ends', async () => {
+  const { doc, first } = await withPage(client);
+  const page = doc.getMap().get('page') as Y.Doc;
+  await page.whenSynced;
+  const second = new TessellateProvider(client, first.board.id, doc, { subdocs: true });
+  await new Promise((resolve) => second.providerOf(page)?.once('synced', resolve));
+  first.destroy();
+  assert.ok(page.isSynced);
+  second.destroy();
+  assert.ok(!page.isSynced);
+});

@@ -11,7 +11,7 @@ import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { StrandedSubdocuments, type Subdocuments, giveOwnClientId, watchersOf } from './subdocuments.js';
-import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
+import { DelegatedSubdocuments, SyncedSubdocuments, noteSynced } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -117,7 +117,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.subdocuments = this.outer
       ? new DelegatedSubdocuments(doc, this.refresh)
       : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, (error) => this.emit('error', [error])));
-    this.subdocuments.start();
+    if (!(this.outer && client.tab.closedBy)) this.subdocuments.start();
     if (!this.outer) doc.on('destroy', this.handleDestroy);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     this.courier.attach(connect);
@@ -283,7 +283,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const provider = new TessellateProvider(this.client, board, subdoc, options);
     // Cursors go through the outermost provider.
     provider.awareness.setLocalState(null);
-    provider.on('sync', (synced) => subdoc.emit('sync', [synced, subdoc]));
+    provider.on('sync', (synced) => noteSynced(subdoc, provider, synced));
     provider.on('reset', () => this.emit('reset', []));
     provider.on('error', (error) => this.emit('error', [error]));
     return provider;
@@ -331,7 +331,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Once it is destroyed or its client has closed. Timers would keep Node.js running, and the document in memory. */
   private readonly release = () => {
-    this.subdocuments.withdraw();
+    // One that the app has made may be for a private board, so its subdocument stays left to it.
+    if (this.outer) this.subdocuments.withdraw();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
     this.stopWatchingPage();

@@ -5,7 +5,7 @@ import * as Y from 'yjs';
 
 import { TessellateError } from './errors.js';
 
-/** By document, one for each of its providers that can still save. */
+/** By document, one for each of its providers. */
 const providers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 /** By subdocument. It lets that one's provider tell those of the documents around it. */
 const watchers = new WeakMap<Y.Doc, Set<Subdocuments>>();
@@ -69,6 +69,7 @@ export abstract class Subdocuments {
   }
 
   destroy(): void {
+    this.withdraw();
     this.doc.off('subdocs', this.handleSubdocs);
     this.watched.forEach(this.unwatch);
   }

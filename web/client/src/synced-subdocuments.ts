@@ -13,6 +13,16 @@ function worseOf(one: SaveState, other: SaveState): SaveState {
   return WORST_FIRST.indexOf(one) < WORST_FIRST.indexOf(other) ? one : other;
 }
 
+const syncedBy = new WeakMap<Y.Doc, Set<TessellateProvider>>();
+
+/** A subdocument is synced while any of the providers that were made for it is. */
+export function noteSynced(subdoc: Y.Doc, provider: TessellateProvider, isSynced: boolean): void {
+  const providers = syncedBy.get(subdoc) ?? new Set();
+  syncedBy.set(subdoc, providers);
+  providers[isSynced ? 'add' : 'delete'](provider);
+  if (providers.size === Number(isSynced)) subdoc.emit('sync', [isSynced, subdoc]);
+}
+
 export class SyncedSubdocuments extends Subdocuments {
   protected override readonly isDeep = true;
   readonly providers = new Map<Y.Doc, TessellateProvider>();
