@@ -65,4 +65,4 @@ With 900 ms for each sync at one relay, a lone typist's edits are seen as quickl
 Witnesses wait for the disk, so we suspect [what an edit builds on](what-an-edit-builds-on.md). We did not trace it further.
 
 `a_slow_disk_does_not_delay_two_who_answer_each_other` shows it, and is expected to fail. Moves of shards were listed with it, but in three simulated runs each of a planned and a forced move, five typists saw every edit within 0.4 s.
-The storm's 1.5 s and the saves of 18 s were single runs on real processes, and no script shows them.
+The storm's 1.5 s and the saves of 18 s were single runs on real processes. Scripts [now show](stalls-of-0.6.md#relays-and-load-played-again-for-070) the move and the storm at busy relays.

@@ -1,7 +1,7 @@
 # The stalls that were known at 0.6.0
 
 The manual of 0.6.0 had a page of known issues. The [README](../README.md#known-issues) now lists what is open, in a line each. This entry keeps that page's figures and reasons for which a line has no room.
-They are as they stood at 230106d0, and are not kept up to date. Figures are from the simulator, unless they say otherwise.
+They are as they stood at 230106d0, and are not kept up to date. Figures are from the simulator, unless they say otherwise. [A later section](#relays-and-load-played-again-for-070) has newer ones.
 
 ## Stalls
 
@@ -68,3 +68,40 @@ and the tests put starved processors in the place of that load. The [journal](bu
 - **A streamed attachment is whole in memory in two cases:** while it is uploaded with only two relays in reach, and when it is uploaded again because relays have lost it. This has no test.
 - **A group that has worked off backlogs of several quotas can keep up to ten times what is live,** where three is the aim. That showed in 2 of 500 simulated runs, and has no test, since neither repeats on later commits.
 - **An attachment whose removal a snapshot of release 0.4 hid may stay at relays.** A writer that knows of the removal should repeat it at its next snapshot. That has no test.
+
+## Relays and load, played again for 0.7.0
+
+We played each stall of relays, disks, changes and load that had no test, in the simulator at f1f7d572. The editors are five, in five regions, and type five times a second. A *share* is the part of a processor that each node gets.
+None of these was mended. The expected failures play several seeds where one could pass by luck.
+
+| What we played | The longest wait | Without the cause | Expected to fail |
+|---|---|---|---|
+| 150 edits a second for 15 s, on a share of 0.004 | 9.1 s, or 3.4 s with separate gateways | 0.6 s at 5 a second, and 1.5 s at 60 | `edits_are_saved_promptly_while_far_more_come_than_nodes_can_carry` |
+| Four disks are full for 12 s, on 0.002 | 5.4 to 8.6 s once they have room | 0.8 to 1.4 s on a whole processor | `editors_carry_on_as_soon_as_four_starved_relays_have_room_again` |
+| A relay's two owners swap all their shards, on 0.004 | 1.2 to 2.4 s | 0.6 s with no move, and 0.4 s on a whole processor | `a_move_of_shards_delays_no_edit_at_busy_relays` |
+| 60 readers return at once, on 0.004 | 2 to 3 s | 0.4 s with no storm, and 0.2 s on a whole processor | `a_storm_of_returning_devices_delays_no_edit_at_busy_relays` |
+| The board's owner is paused at three or four relays with several nodes | 3 to 4.4 s in 16 of 20 runs | At most 3.0 s with one node a relay | `editors_carry_on_when_their_boards_owner_is_paused_at_four_relays` |
+| Two relays and an empty one end an outage of 20 or 45 s | 2.8 to 4.2 s in ten runs | 2.4 to 3.2 s in 24 runs after 3 s | `editors_carry_on_when_two_relays_and_an_empty_one_end_a_long_outage` |
+| A change beside a typist, with 3 s a write at all five | 12.5 to 17.5 s | Its own three writes need 9 s. | `a_change_waits_only_for_its_own_writes_on_five_slow_disks` |
+| The same with one relay down, and 3.9 s a write at another | 5.5 to 13.5 s | Its own two writes need 7.8 s. | `a_change_waits_only_for_its_own_writes_on_a_slow_fourth_disk` |
+| [Four copies rotate](bugs/rotating-copies-time-out.md), with nobody else online | 7 to 11 s | 3 to 6 s with another member online | `four_running_copies_rotate_promptly_with_nobody_else_online` |
+| A device removes a user from 20 groups | It builds 14 to 20 commits in one turn. | | `a_device_builds_only_a_few_commits_in_one_turn` |
+
+The last test counts commits, since the simulator charges devices no time. The [package's waits](reading-a-roster.md#results) were not measured again.
+
+### What no longer counts as a stall
+
+**Snapshots after many crashes.** We crashed all five relays again and again, with an edit at each in between, and then added a user after a deletion, which needs a snapshot. That took 1.3 to 1.6 s after 10, 70, 280 and 560 crashes alike.
+After 560, the longest turn of any device or node took 84 ms of processor time for the first snapshot and 16 ms for the next, against 4 ms after 10. That is in a debug build, with the simulator's checks. The work [still grows](retiring-logs.md), but nobody waits for it at these sizes.
+
+### What only real runs show
+
+These were seen on real processes of 0.6, in runs that we have not repeated. So they are not disproved.
+
+| Seen there | In the simulator now | Why no test can show it |
+|---|---|---|
+| A silent relay stalled editors for 4.9 s, two for 2.7 s, a one-way cut for 7.1 s, and a relay that none hears for 3.5 s. | At most 0.6, 2.2, 0.6 and 2.0 s, in five seeds each, with one node a relay and with four. | It took thousands of devices that moved at once, over real sockets. A silent relay among starved ones does [fail a test](bugs/stalls-under-heavy-load.md). |
+| The slowest of 300 changes at once took 5 s, and 11 s if their committer went silent. | 2.1 s, and 2.3 s with the last committer paused beforehand, in one run each with 400 members. | The real group had 2,000, and the simulator charges devices nothing for building and checking commits. One such run already takes a minute. |
+| Single changes took 20 to 79 s when all was calm. | [Two searches](what-an-add-waits-for.md#what-is-left) found none. An add does take 22 s in a space with deletions on 80 boards, and 142 s at 64 kbit/s on a board of 500 kB with a deletion. | They were a few among thousands, in runs with 100,000 devices, and the reports do not say which they were. So we cannot tell whether they were such adds. |
+| One save took 18 s on an overloaded machine. | Starved relays give waits of up to 9 s. | It happened once, and nothing recorded which process had no time. |
+| A node reads cold data on its main thread. That [added 5 ms](../docs/performance.md) with a store larger than memory. | Nothing, since its stores are in memory. | It needs a real disk whose reads are slow, and a store that the page cache cannot hold. |

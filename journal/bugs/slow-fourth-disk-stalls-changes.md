@@ -42,4 +42,5 @@ The device then holds no late answer against that relay for 19 s, once for each 
 The cost is that a liar can keep its own committer for those 19 s, and until the next try fails.
 On the real programs a model tester saw no gain. With all five disks at 3 s a sync, three runs of `group rotate` took 15 to 18 s both before and after the change.
 
-**One slow disk beside a dead relay stays at four writes,** and no test can ask for less. That relay's promise and assent are what outweigh a liar, each must be durable, and each can find a write under way.
+**One slow disk beside a dead relay stays at four writes.** That relay's promise and assent are what outweigh a liar, each must be durable, and each can find a write under way.
+`a_change_waits_only_for_its_own_writes_on_a_slow_fourth_disk` asks for two, and `a_change_waits_only_for_its_own_writes_on_five_slow_disks` for three. Both are expected to fail.

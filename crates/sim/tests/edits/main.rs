@@ -6,6 +6,7 @@ mod at_scale;
 mod at_the_limits;
 mod blobs;
 mod buckets;
+mod busy_relays;
 mod circles;
 mod claims;
 mod collapse;

@@ -366,3 +366,19 @@ fn a_slow_disk_does_not_delay_two_who_answer_each_other() {
         assert!(world.now() - began < ms(1000), "an answer took {:?}", world.now() - began);
     }
 }
+
+/// An open bug. Most of these runs miss the limit.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_when_two_relays_and_an_empty_one_end_a_long_outage() {
+    for seed in 0..8 {
+        let mut office = Office::new(seed);
+        office.strike(World::kill, &[0, 1]);
+        office.longest_stall(6);
+        office.strike(World::kill, &[2, 4]);
+        office.strike(World::wipe, &[3]);
+        office.longest_stall(45);
+        office.strike(World::start, &[0, 1, 3]);
+        office.carries_on_for(6);
+    }
+}

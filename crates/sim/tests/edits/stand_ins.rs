@@ -145,6 +145,20 @@ fn when_a_boards_owner_is_down_at_several_relays_whose_other_nodes_are_up() {
     }
 }
 
+/// An open bug. Most of these runs miss the limit.
+#[test]
+#[should_panic(expected = "an edit stayed unseen")]
+fn editors_carry_on_when_their_boards_owner_is_paused_at_four_relays() {
+    for seed in 0..10 {
+        let mut office = Office::with(Setup { owners: [2; 5], ..Setup::new(seed) });
+        for paused in relay(seed as usize % 5).others() {
+            office.world.pause(office.world.federation().owner(paused, office.group.shard()));
+        }
+        let unseen = office.longest_unseen(7);
+        assert!(unseen <= Duration::from_secs(3), "an edit stayed unseen for {unseen:?}");
+    }
+}
+
 #[test]
 fn at_once_when_their_owner_says_that_it_is_stopping() {
     let (mut world, pair, group) =

@@ -190,3 +190,28 @@ fn in_a_crowd_the_devices_that_wait_for_an_epoch_get_it_first() {
     let first = &order[..2];
     assert!(authors.iter().all(|author| first.contains(&(*author).into())), "{first:?}");
 }
+
+/// An open bug. In the npm package a keystroke waits for the whole turn.
+#[test]
+#[should_panic(expected = "commits in one turn")]
+fn a_device_builds_only_a_few_commits_in_one_turn() {
+    let mut world = World::new(0);
+    let [ann, bob] = world.add_users();
+    let groups = [(); 20].map(|()| world.group_of(ann, &[bob]));
+    world.kill(bob);
+    world.run_for(seconds(10));
+    let proposed = Rc::new(Cell::new(0));
+    let count = proposed.clone();
+    world.tamper(move |packet| {
+        if let Some(EpochRequest::Accept { value: Some(_), .. }) = epoch_request(packet) {
+            count.set(count.get() + 1);
+        }
+        Fate::Deliver
+    });
+    let changes = groups.map(|group| world.change(ann, group, world.removing(bob)));
+    world.run_until("all have ended", |world| {
+        let in_turn = proposed.take();
+        assert!(in_turn <= 4, "it built {in_turn} commits in one turn");
+        changes.iter().all(|change| world.outcome(ann, *change).is_some())
+    });
+}

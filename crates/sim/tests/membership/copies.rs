@@ -435,3 +435,22 @@ fn five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute() {
     });
     assert!(is_at_rest, "the rotations still wait");
 }
+
+/// An open bug. With no other member online, each copy that a rotation leaves behind resets the group in its turn.
+#[test]
+#[should_panic(expected = "the rotations took")]
+fn four_running_copies_rotate_promptly_with_nobody_else_online() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let copies = [(); 4].map(|()| world.copy_device(bob));
+    world.destroy(bob);
+    world.kill(ann);
+    for _ in 0..3 {
+        let began = world.now();
+        for (copy, change) in copies.map(|copy| (copy, world.change(copy, group, Change::Rotate))) {
+            world.await_outcome(copy, change).unwrap();
+        }
+        assert!(world.now() - began < seconds(3), "the rotations took {:?}", world.now() - began);
+    }
+}

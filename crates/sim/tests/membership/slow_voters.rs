@@ -112,6 +112,45 @@ fn assert_changes_take_three_writes(seed: u64) {
     }
 }
 
+/// An open bug. A change needs three writes of 3 s.
+#[test]
+#[should_panic(expected = "a change took")]
+fn a_change_waits_only_for_its_own_writes_on_five_slow_disks() {
+    assert_changes_beside_typing_take(10, |world| {
+        (0..5).for_each(|seat| world.slow_disk(relay(seat), ms(3000)))
+    });
+}
+
+/// An open bug. A change needs two writes of 3.9 s.
+#[test]
+#[should_panic(expected = "a change took")]
+fn a_change_waits_only_for_its_own_writes_on_a_slow_fourth_disk() {
+    assert_changes_beside_typing_take(9, |world| {
+        world.kill(relay(4));
+        world.slow_disk(relay(3), ms(3900));
+    });
+}
+
+fn assert_changes_beside_typing_take(most_s: u64, fault: fn(&mut World)) {
+    let mut world = World::new(40);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    fault(&mut world);
+    world.run_for(seconds(5));
+    for title in 0..24 {
+        world.restart(ann);
+        let began = world.now();
+        let change = world.change(ann, group, Change::SetTitle { title: title.to_string() });
+        while world.outcome(ann, change).is_none() {
+            assert!(world.now() - began < seconds(60), "the change has no outcome");
+            world.set(bob, group, "typing", "1");
+            world.run_for(ms(500));
+        }
+        assert!(world.now() - began <= seconds(most_s), "a change took {:?}", world.now() - began);
+        world.run_for(ms(title * 430));
+    }
+}
+
 /// It answers that one, so it is never silent. Its own relay's directories are out of its reach.
 #[test]
 fn a_user_is_added_although_the_fourth_owner_reaches_only_one_relay() {
