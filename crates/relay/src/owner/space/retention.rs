@@ -251,8 +251,10 @@ impl<S: Store> Shared<S> {
 
     fn erase_trims(&mut self, board: BoardId, retention: &mut Retention, count: usize) {
         let topic = Topic::Board(board);
-        if (1..retention.trims.len()).contains(&count) {
-            self.release_void_starts(board, &retention.trims);
+        if count > 0 {
+            let listed = self.snapshots_of(board);
+            self.reinstate_doubted(board, &listed.0);
+            self.release_void_starts(board, &retention.trims, &listed.0);
         }
         for Trim { bases, waiting, .. } in retention.trims.drain(..count) {
             for (log, base) in bases {
@@ -268,12 +270,20 @@ impl<S: Store> Shared<S> {
         }
     }
 
+    /// The trim by a new round would take these releases back, but it may come a moment too late.
+    fn reinstate_doubted(&mut self, board: BoardId, listed: &[Snapshot]) {
+        let (void, sound): (Vec<_>, Vec<_>) =
+            listed.iter().filter(|one| one.is_confirmed).partition(|one| one.is_void_among(listed));
+        let mut doubted = BTreeSet::from_iter(void.iter().flat_map(|one| &one.notice.releases));
+        sound.iter().flat_map(|one| &one.notice.releases).for_each(|blob| _ = doubted.remove(blob));
+        doubted.into_iter().for_each(|blob| self.reinstate(board, *blob));
+    }
+
     /// Once a round's own start is erased, a snapshot that it has left behind would be the earliest, and a further
     /// objection would bring back its mistake.
-    fn release_void_starts(&mut self, board: BoardId, trims: &[Trim]) {
-        let (listed, earlier) = (self.snapshots_of(board), || trims.iter().flat_map(|trim| &trim.earlier));
-        for void in earlier().filter(|one| one.is_confirmed && one.is_void_among(earlier().chain(&listed.0)))
-        {
+    fn release_void_starts(&mut self, board: BoardId, trims: &[Trim], listed: &[Snapshot]) {
+        let earlier = || trims.iter().flat_map(|trim| &trim.earlier);
+        for void in earlier().filter(|one| one.is_confirmed && one.is_void_among(earlier().chain(listed))) {
             self.release_here(board, void.notice.blob);
         }
     }

@@ -1,6 +1,7 @@
 //! A round that answers an objection may be objected to in turn.
 
-use tessellate_sim::{ms, relay};
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::{BlobId, GroupId};
 
 use super::undoing::{latecomer_has_edit, lose_an_edit, mend, open, spoil};
 use super::{add_attachment, pass_hours, relays_with, snapshot, world};
@@ -50,8 +51,8 @@ fn none_starts_from_the_wrong_snapshot_once_the_right_rounds_start_is_erased() {
     assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
 }
 
-#[test]
-fn an_attachment_is_kept_although_the_round_that_saves_it_is_left_behind_before_its_trim() {
+/// Returns the only writer and the attachment. Each trim waits for 100 s.
+fn wrong_release() -> (World, Dev, GroupId, BlobId) {
     let mut world = world(1, |limits| limits.trim_grace_s = 100);
     let ([ann], group) = team(&mut world);
     let live = add_attachment(&mut world, ann, group, 1_000);
@@ -60,6 +61,12 @@ fn an_attachment_is_kept_although_the_round_that_saves_it_is_left_behind_before_
     world.act(ann, |core| core.make_up_release(group.first_board(), live));
     snapshot(&mut world, ann, group);
     world.run_for(ms(120_000));
+    (world, ann, group, live)
+}
+
+#[test]
+fn an_attachment_is_kept_although_the_round_that_saves_it_is_left_behind_before_its_trim() {
+    let (mut world, ann, group, live) = wrong_release();
     mend(&mut world, &[ann], group);
     for _ in 0..2 {
         world.recover(ann, group);
@@ -67,5 +74,20 @@ fn an_attachment_is_kept_although_the_round_that_saves_it_is_left_behind_before_
     }
     world.run_for(ms(200_000));
     (0..2).for_each(|_| pass_hours(&mut world, 25));
+    assert_eq!(relays_with(&mut world, group, live), 5);
+}
+
+#[test]
+fn so_it_is_if_its_day_ends_before_that_trim() {
+    let (mut world, ann, group, live) = wrong_release();
+    // Only a user's first objection holds the trims, and its answer is wrong too.
+    world.recover(ann, group);
+    world.run_for(ms(150_000));
+    pass_hours(&mut world, 23);
+    mend(&mut world, &[ann], group);
+    world.recover(ann, group);
+    world.run_for(ms(10_000));
+    pass_hours(&mut world, 1);
+    world.run_for(ms(200_000));
     assert_eq!(relays_with(&mut world, group, live), 5);
 }
