@@ -49,7 +49,7 @@ A space of 80 boards with an absent writer took over 15 s when four boards were 
 
 - Every add and link needs a majority before it is signed, and costs a round of witnesses and a question for the group's boards. An admin downloads each board that it has never opened.
 - A board whose fold cannot succeed cannot be shared while it has deleted content.
-- A board is not trimmed while its only earlier second writer stays away, although newcomers write, until its group is full. Making that writer a viewer ends it.
+- A board is not trimmed while its only earlier second writer stays away, although newcomers write, [even once its group is full](bugs/full-group-trims-on-one-users-word.md). Making that writer a viewer ends it.
 - A newcomer trusts its inviter for the board's past. One with release 0.6 reads nothing until the snapshot is confirmed.
 
 ## What still fails open

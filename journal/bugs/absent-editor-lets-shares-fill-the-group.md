@@ -10,7 +10,7 @@ The default quota of 10 GiB takes far more, but by reading, the board's ordinary
 
 **Test.** `shares_beside_an_absent_writer_leave_room_for_edits`, and `newcomers_trim_a_full_group_while_an_earlier_writer_stays_away`.
 
-**Fix.** A presented snapshot that [another replaces](../presenting-snapshots.md#keeping-it-hidden) leaves the quota at once, and the disk after the grace period. In a full group, any two writing users may confirm, as in 0.6.0.
+**Fix.** A presented snapshot that [another replaces](../presenting-snapshots.md#keeping-it-hidden) leaves the quota at once, and the disk after the grace period. In a full group any two writing users could then confirm, which [was taken back](full-group-trims-on-one-users-word.md).
 
 **What stays.** A writer whose colleagues all stay away still fills the quota: `a_writer_whose_colleagues_never_connect_goes_on_saving` is expected to fail.
 Relays must then erase on one user's word, store without a bound, or refuse. Taking the records off the quota only moves the bound to the disk, which other groups share.

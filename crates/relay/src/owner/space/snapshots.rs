@@ -122,15 +122,11 @@ impl<S: Store> Shared<S> {
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
             writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
         });
-        let mut checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
+        let checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
         let is_unchecked = is_presented
             && checkers.is_empty()
             && self.history(board).presenters.iter().any(|(presenter, _)| *presenter == author);
         let shared = shared.filter(|_| !is_unchecked);
-        // Any two users will do before an absent one keeps out everybody's edits.
-        if !checkers.is_empty() && self.is_over_quota(board.group) {
-            checkers.clear();
-        }
         move |device| {
             shared.as_ref().is_none_or(|roster| {
                 let pair = [author, device].map(|signer| roster.user_of(signer));

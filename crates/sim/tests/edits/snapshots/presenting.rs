@@ -342,7 +342,24 @@ fn outwrite_the_quota(world: &mut World, writer: Dev, group: GroupId) {
     }
 }
 
+/// A newcomer can only repeat what the presenter says.
 #[test]
+fn a_full_group_is_trimmed_on_a_newcomers_word_only_once_the_earlier_writer_is_a_viewer() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let_in(&mut world, ann, group, Role::Editor);
+    let waiting = (0..70).find_map(|round| {
+        let edit = world.set(ann, group, "draft", &format!("{round} {}", "x".repeat(15_000)));
+        (!world.run_within(2 * MINUTE, |world| world.is_saved(edit))).then_some(edit)
+    });
+    let waiting = waiting.expect("relays have trimmed on one user's word");
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    assert!(world.run_within(3 * MINUTE, |world| world.is_saved(waiting)), "the group stays full");
+}
+
+/// A known issue, like the next.
+#[test]
+#[should_panic(expected = "the group is full")]
 fn newcomers_trim_a_full_group_while_an_earlier_writer_stays_away() {
     let mut world = crate::space::with_quota(500_000);
     let ([ann, _], group) = with_absent_writer(&mut world);
