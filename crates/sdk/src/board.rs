@@ -276,6 +276,5 @@ pub fn document_of(update: Vec<u8>) -> Result<yrs::Doc> {
 }
 
 pub(crate) fn empty_document() -> YrsDocument {
-    // Yjs in browsers draws 32-bit client ids, and each is repeated in every update.
-    YrsDocument::new(u32::from_le_bytes(fresh_random()).into())
+    YrsDocument::from_random(u64::from_le_bytes(fresh_random()))
 }

@@ -32,6 +32,12 @@ impl YrsDocument {
         YrsDocument { doc: Doc::with_options(options) }
     }
 
+    /// With a 32-bit id, as Yjs draws them, whose values win against those of a restore.
+    pub fn from_random(random: u64) -> YrsDocument {
+        let lowest = u64::from(super::restore::LOW_CLIENTS);
+        YrsDocument::new(lowest + random % ((1 << 32) - lowest))
+    }
+
     /// For reading. It is replaced when the board is [rebuilt](crate::Event::Rebuilt).
     pub fn doc(&self) -> &Doc {
         &self.doc

@@ -307,7 +307,23 @@ fn an_element_with_spared_words_stands_in_for_the_one_that_it_replaced() {
 
 #[test]
 fn a_value_that_crosses_a_restore_keeps_its_key() {
-    let [mut ann, mut bob] = [1 << 30, 1 << 24].map(Writer::new);
+    cross_a_restore(1 << 24);
+}
+
+#[test]
+fn so_does_that_of_a_native_writer_with_the_lowest_id() {
+    cross_a_restore(crate::YrsDocument::from_random(0).doc().client_id().get());
+}
+
+/// A known issue: in the npm package, Yjs draws the id.
+#[test]
+#[should_panic(expected = "the value is overwritten")]
+fn a_value_with_any_client_id_outlasts_a_restore() {
+    cross_a_restore(2);
+}
+
+fn cross_a_restore(client: u64) {
+    let [mut ann, mut bob] = [1 << 30, client].map(Writer::new);
     let set =
         |edit: &mut TransactionMut, value: &str| _ = edit.get_or_insert_map("map").insert(edit, "a", value);
     ann.edit(|edit| set(edit, "old"));
@@ -316,5 +332,5 @@ fn a_value_that_crosses_a_restore_keeps_its_key() {
     bob.take(&ann.state.encode());
     bob.edit(|edit| set(edit, "late"));
     bob.take(&ann.restore(&version, u32::MAX));
-    assert_eq!(bob.shown()[0], r#"["a"](late)"#);
+    assert_eq!(bob.shown()[0], r#"["a"](late)"#, "the value is overwritten");
 }
