@@ -15,6 +15,7 @@ A model tester found it. Bob adds a file offline and sends its id by chat. Ann p
 
 **Test.** `a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note`.
 
-**Cost.** One pass over the version, and about 14 bytes in snapshots for each unknown string in each version, up to 256. A newcomer who already has such a string can tell that the board once had it.
+**Cost.** One pass over the version, and about 17 bytes in snapshots [for each unknown string](claims-outlive-their-versions.md). A newcomer who already has such a string can tell that the board once had it.
 
-**What stays.** An id that the app has encoded is not found, which `so_it_does_if_the_app_encodes_ids` shows. Only the app could name it. Among over 256 unknown strings, the id may be left out too.
+**What stays.** An id that the app has encoded is not found, which `so_it_does_if_the_app_encodes_ids` shows. Only the app could name it. Past 16,384 unknown strings, the id may be left out too.
+If an app may encode ids as it likes, a version that names the file and one that does not look alike to us. Holding it in both leaks from the second, and holding it in neither loses it from the first. So a fix needs a new call, by which the app names the file.

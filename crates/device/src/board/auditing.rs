@@ -149,8 +149,9 @@ impl Auditing {
             });
         }
         let Some(verdict) = self.judge(core, content, feed, witnesses) else { return false };
-        core.context.wrong_snapshots += u64::from(matches!(verdict, Verdict::Wrong));
-        self.conclude(&mut core.context, verdict, bytes)
+        let objects = self.conclude(&mut core.context, verdict, bytes);
+        core.context.wrong_snapshots += u64::from(objects);
+        objects
     }
 
     /// `None` while the fold is under way.

@@ -31,9 +31,10 @@ impl<D: Document> Board<D> {
         let content = &self.full.as_ref()?.content;
         let catalogue = content.catalogue();
         let tick = catalogue.next_tick(unix_s);
-        let mut holding = catalogue.holding_from(tick, &content.replica.pending.all_spent());
+        let spent = content.replica.pending.all_spent();
+        let mut holding = catalogue.holding_from(tick, &spent);
         let content = content.shown().encode_version();
-        holding.merge(catalogue.claiming(tick, &content));
+        holding.merge(catalogue.marking(tick, &content, &spent));
         Some(BoardCopy { content, epoch, tick, holding })
     }
 

@@ -29,7 +29,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&id).expect("the board is open").make_up_release(blob);
     }
 
-    /// For the simulator's checks: how many of its audits have found a snapshot wrong.
+    /// For the simulator's checks: how many of its audits have led to an objection.
     #[doc(hidden)]
     pub fn wrong_snapshots(&self) -> u64 {
         self.core.context.wrong_snapshots

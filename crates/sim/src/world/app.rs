@@ -271,6 +271,11 @@ impl World {
         erasing.expect("the board is not empty")
     }
 
+    /// A version is made by a device that lacks a removal, so members may object to the snapshot that releases the file.
+    pub fn expect_late_versions(&mut self) {
+        self.checks.may_snapshots_be_wrong = true;
+    }
+
     /// Has the member object to its open board's snapshots, and waits until it has what relays have retained.
     #[track_caller]
     pub fn recover(&mut self, member: Dev, board: impl NamesBoard) {

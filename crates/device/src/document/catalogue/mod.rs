@@ -7,7 +7,7 @@
 //! made, by *ticks*, which are a logical clock. Writers of all releases must fold a catalogue to the same bytes, so this
 //! file's rules are fixed. What devices write in it is in [`notes`].
 
-mod claims;
+mod marks;
 mod notes;
 
 use std::collections::BTreeMap;

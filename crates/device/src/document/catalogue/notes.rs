@@ -16,7 +16,7 @@ const REMOVAL_SPREADS_S: u64 = 60;
 /// In place of an attachment's first tick, until a version is made with it. Its author may not know the last version.
 const IN_NO_VERSION: u64 = u64::MAX;
 /// The end of an absence that no restore has ended.
-const LASTING: u64 = u64::MAX;
+pub(super) const LASTING: u64 = u64::MAX;
 /// Ends the id of a version whose maker has named the removals that it knew of. Release 0.6 did not.
 const NAMES_REMOVALS: [u8; 4] = [0x5e, 0xe7, 0xa1, 0x07];
 
@@ -66,8 +66,7 @@ impl Catalogue {
     /// The tick for a new version. It follows only what its maker knows, so that it precedes the removals that that
     /// has missed. A catalogue without versions has forgotten its ticks, and starts again from the date.
     pub fn next_tick(&self, unix_s: u64) -> u64 {
-        let all =
-            self.attachments.values().flat_map(|it| it.absences.values().chain([&it.added, &it.removed]));
+        let all = self.notes().flat_map(|(_, it)| it.absences.values().chain([&it.added, &it.removed]));
         let ticks = all.copied().filter(|tick| ![IN_NO_VERSION, LASTING].contains(tick));
         let least = if self.versions.is_empty() { unix_s } else { 0 };
         ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(least)
@@ -76,7 +75,7 @@ impl Catalogue {
     /// Says that the version with this tick holds the attachments that are on the board now, and no others.
     pub fn holding_from(&self, tick: u64, spent: &Set<BlobId>) -> Catalogue {
         let last_explicit = self.explicit_ticks().last().copied().unwrap_or(0);
-        let noted = self.attachments.iter().map(|(blob, known)| {
+        let noted = self.notes().map(|(blob, known)| {
             let mut ticks = known.clone();
             if !ticks.is_removed() {
                 // A restore leaves open an absence that it has not heard of.
@@ -90,7 +89,8 @@ impl Catalogue {
         let forgotten = spent
             .iter()
             .filter(|blob| blob.version_epoch().is_none() && !self.attachments.contains_key(blob));
-        let gone = Ticks { removed: 1, absences: [(tick - 1, LASTING)].into(), ..Ticks::default() };
+        let gone =
+            Ticks { added: IN_NO_VERSION, removed: 1, restored: 0, absences: [(tick - 1, LASTING)].into() };
         Catalogue::of_attachments(noted.chain(forgotten.map(|blob| (*blob, gone.clone())))).beyond(self)
     }
 
@@ -106,7 +106,7 @@ impl Catalogue {
 
     /// Moves each removal behind the versions whose makers did not know of it, and each addition ahead of those that name it.
     pub fn mended(mut self) -> Catalogue {
-        self.honour_claims();
+        self.honour_marks();
         let explicit = self.explicit_ticks();
         for ticks in self.attachments.values_mut().filter(|ticks| ticks.is_removed()) {
             let last = explicit.range(..=ticks.absent_after().unwrap_or(u64::MAX)).next_back();

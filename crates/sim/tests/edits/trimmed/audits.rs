@@ -35,9 +35,13 @@ fn a_reader_objects_after_a_restart_and_while_the_writer_goes_on_typing() {
 
 #[test]
 fn a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed() {
+    [false, true].into_iter().for_each(release_wrongly);
+}
+
+fn release_wrongly(is_named: bool) {
     let (mut world, [ann, _], group) = watched();
     let live = add_attachment(&mut world, ann, group, 1_000);
-    world.set(ann, group, "photo", &live.to_string());
+    world.set(ann, group, "photo", &if is_named { live.to_string() } else { "none".into() });
     world.expect_wrong_snapshots(ann, group);
     world.act(ann, |core| core.make_up_release(group.first_board(), live));
     snapshot(&mut world, ann, group);

@@ -134,6 +134,11 @@ fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() 
     name_early(|photo| photo.to_string());
 }
 
+#[test]
+fn so_it_does_among_thousands_of_strings_that_look_like_ids() {
+    name_early(|photo| format!("{}{photo}", super::released::checksums(4_000)));
+}
+
 fn name_early(spell: fn(BlobId) -> String) {
     let (mut world, [ann, bob], group) = scene();
     world.settle();

@@ -136,6 +136,7 @@ fn a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_r
     world.settle();
     sync(&mut world, cy, group);
     world.isolate(cy);
+    world.expect_late_versions();
     super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
     remove_attachment(&mut world, ann, group, photo);
     snapshot(&mut world, ann, group);
