@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
+import { setImmediate as nextTask } from 'node:timers/promises';
 
 import { type Tessellate, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
@@ -70,6 +71,7 @@ test('nor on those that a closed client’s provider would make', async () => {
   await earlier.close();
   const second = new TessellateProvider(client, await client.createBoard(), doc);
   doc.getMap<Y.Doc>().set('page', new Y.Doc()).getText().insert(0, 'words');
+  await nextTask();
   await assert.rejects(second.whenSaved(), { code: 'refused-work' });
   second.destroy();
 });
