@@ -15,3 +15,7 @@
 **Later.** The device still fell if the second revoker knew neither it nor the first revocation, as when it was offline. Every list now names all the keys that lead to a spared device, so two lists that spare it always share a name.
 The list is also signed at the call, since a restart used to lose the recovery key that had to sign it. A first revocation that release 0.6 made has no such names, and only a second revoker that has read it can make up for that.
 The test is `a_device_stays_though_a_second_revoker_knows_neither_it_nor_the_first_revocation`. It costs one more revocation for each device between the lost one and a kept one.
+
+**After a revocation by 0.6.** A second revoker did not read the directory first if it spared only its own chain, if it had no majority, or if its session was dead without its knowing.
+One that spares more than itself now waits for a majority's answer, or without a majority for all that its own relay holds. That costs a round trip, and the test is `so_does_one_that_release_0_6_has_kept`.
+It cannot name a device of which no relay in reach has heard, as `so_does_one_of_which_the_relays_in_reach_have_not_heard` shows. Waiting for a majority would narrow that to a race, but would leave a thief alone for as long as an outage lasts.

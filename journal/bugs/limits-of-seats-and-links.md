@@ -30,9 +30,11 @@ Nor would it help to take a join only from its author's own session, which needs
 
 What mended the delay was the committer's order. Each refused join costs the link 10 s, and joins were taken as they came, so 150 bad ones held up a sound one for a quarter of an hour.
 A committer that refuses a join and leaves others waiting now tries them all, and puts those that succeed first. No rule changes, so it works at once. Only such an epoch is drafted three times.
-Made-up users that do join [cannot be told from real ones](../../docs/guarantees.md#theft-and-loss). Filling the relays' pool with some thousands of bad joins still delays others, but does less harm than that.
+Made-up users that do join [cannot be told from real ones](../../docs/guarantees.md#theft-and-loss). 
+Some thousands of bad joins also filled the link's 8 MiB in the relays' pool. A join now gets that room only from its author's own session, and only four times. Other joins get a member's share of 64.
+So a holder needs as many admitted users to fill it as it would need to fill the group. That costs a pass over the pool for each join.
 
-`a_links_holder_with_changed_code_delays_no_other_join`
+`a_links_holder_with_changed_code_delays_no_other_join`, `nor_does_it_fill_the_links_room_at_the_relays`
 
 ## Two devices race for one link code
 

@@ -8,4 +8,4 @@
 
 **Fix.** Commit 6a0411c6 undid that. An absent device keeps its group on older rules again.
 
-**Test.** The script of an absent device in `crates/sim/tests/membership/rule_versions.rs`.
+**Test.** The scripts of an absent device and of one that is in use, in `crates/sim/tests/membership/rule_versions.rs`.

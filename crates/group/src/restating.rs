@@ -24,12 +24,16 @@ impl Directory {
         let holders: Vec<&Credential> = self.holders().map(|package| &package.credential).collect();
         let known: Set<DeviceId> = holders.iter().flat_map(|holder| chain(holder)).collect();
         let (mut after, mut restated, mut unknown) = (self.trust.clone(), Vec::new(), 0);
+        // They are not spared, since a thief can mark any device so. Without its pardon, one would get no seats.
+        let is_pardoned = |device: &DeviceId| revocations.iter().any(|it| it.pardons(*device));
+        let along: Vec<_> = self.revoked_along_with(kept).filter(is_pardoned).collect();
+        let stays_out = |device: &DeviceId| !kept.contains(device) && !along.contains(device);
         let mut newest = revocations.to_vec();
         // What a recovery key restates voids more in turn.
         while !newest.is_empty() {
             let voided = after.suppose_confirmed(&newest);
             newest.clear();
-            for (device, spared) in voided.iter().filter(|(device, _)| !kept.contains(device)) {
+            for (device, spared) in voided.iter().filter(|(device, _)| stays_out(device)) {
                 let spared = kept.iter().chain(spared.iter().filter(|spared| known.contains(spared)));
                 let sign = || Revocation::sign(signer, device, spared.copied().take(MAX_SPARED).collect());
                 let is_back = |holder: &&Credential| after.trusts(holder) && chain(holder).contains(&device);

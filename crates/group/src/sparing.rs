@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_wire::DeviceId;
 use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, Hash};
 
 use crate::revocation::{Revoked, chain};
 use crate::trust::Trust;
@@ -47,6 +47,9 @@ impl Directory {
                 }
                 linked.extend(later.last().filter(|_| *is_trusted));
             }
+            if device != revocation.device && spared.len() < MAX_SPARED {
+                spared.push(along_with(revocation.device));
+            }
             // For a revocation that an earlier release makes without knowing of this one.
             linked.retain(|name| !spared.contains(name));
             spared.extend(linked.into_iter().take(MAX_SPARED.saturating_sub(spared.len())));
@@ -54,6 +57,12 @@ impl Directory {
             due.retain(|next| signed.iter().all(|done| done.device != *next));
         }
         signed
+    }
+
+    /// The devices that were revoked only because they lie between one of these and a device that its revocation spares.
+    pub fn revoked_along_with(&self, devices: &[DeviceId]) -> impl Iterator<Item = DeviceId> {
+        let is_along = |spared: &[DeviceId]| devices.iter().any(|it| spared.contains(&along_with(*it)));
+        self.trust.revoked.iter().filter(move |(_, spared)| is_along(spared)).map(|(device, _)| device)
     }
 
     /// Whether confirmed revocations that are as hard to void say all that this one says.
@@ -69,4 +78,9 @@ impl Directory {
         self.is_admitted(credential)
             && self.disowners(credential).all(|known| !known.is_by_user() && !known.is_handover())
     }
+}
+
+/// A name that no key has. Only common names count, so it is gone once the device is also revoked for its own sake.
+fn along_with(device: DeviceId) -> DeviceId {
+    DeviceId(Hash::of("tessellate revoked along with", &device).0)
 }

@@ -3,7 +3,6 @@
 use tessellate_wire::GroupId;
 
 use super::Device;
-use crate::membership::Status;
 use crate::rows::Table;
 use crate::{Document, Error, Store};
 
@@ -16,8 +15,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Erases the boards, their attachments and keys, and takes the group off the list. The user must have left it or
     /// been removed, or it must have been deleted. Its refused work must have been discarded.
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
-        let status = self.core.membership.group(group).map(|info| info.status);
-        if matches!(status, None | Some(Status::Removed | Status::Deleted))
+        if self.core.membership.is_over(group)
             && self.boards_with_work(group).into_iter().any(|id| self.work_on(id).has_work())
         {
             return Err(Error::HoldsWork);

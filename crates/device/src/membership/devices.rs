@@ -143,6 +143,12 @@ impl Membership {
         if self.reported_standing == DeviceStanding::Linking {
             self.report_standing();
         }
+        if self.reported_standing.is_turned_down() {
+            let why = Refused(self.reported_standing.to_string());
+            for group in self.groups.touch_where(Group::is_joining_by_link) {
+                group.refuse_joins(&mut self.shared.with(host), &why);
+            }
+        }
         let (inbox, account) = (Topic::Inbox(self.identity().user()), &self.shared.account);
         // Relays would refuse it the inbox any sooner.
         if !self.is_following_inbox && account.directory.is_admitted(&account.identity().credential) {

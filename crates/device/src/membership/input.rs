@@ -23,6 +23,7 @@ impl Membership {
         self.shared.stale.extend(mail.into_iter().filter(is_void));
         self.shared.lookups.handle_connected(host, shards);
         if is_void(&keys) {
+            self.has_own_relays_directory = false;
             self.shared.account.confirming.handle_connected();
         }
     }
@@ -85,6 +86,10 @@ impl Membership {
     pub fn handle_invitation(&mut self, host: &mut impl Host, group: GroupId) {
         let unix_s = host.date().unwrap_or(u64::MAX);
         self.groups.invite(host, group, unix_s);
+    }
+
+    pub(crate) fn handle_directory_caught_up(&mut self) {
+        self.has_own_relays_directory = true;
     }
 
     /// The device has all that a majority of relays held of a followed topic.

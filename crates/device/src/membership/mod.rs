@@ -75,6 +75,8 @@ pub struct Membership {
     was_mail_refused: bool,
     introducing: retry::Retry,
     has_majority: bool,
+    /// It has read all that its relay held of its user's directory when the session began.
+    has_own_relays_directory: bool,
 }
 
 /// What all groups use.
@@ -196,6 +198,7 @@ impl Membership {
             was_mail_refused: false,
             introducing: retry::Retry::default(),
             has_majority: false,
+            has_own_relays_directory: false,
             is_following_inbox: false,
         };
         membership.reported_standing = membership.standing();

@@ -130,8 +130,7 @@ impl Membership {
         self.pursue(host, group, asked, [goal])
     }
 
-    /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`]. An admin's device
-    /// does so by itself once those have been away for a month.
+    /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`].
     pub fn accept_newest_rules(&mut self, host: &mut impl Host, group: GroupId) -> Result<ChangeId, Error> {
         let goal = Goal::Act(Action::AcceptRules(self.shared.settings.newest_rules));
         self.pursue(host, group, Asked::AcceptNewestRules, [goal])
@@ -196,10 +195,19 @@ impl Membership {
         self.groups.touch(group);
     }
 
+    /// Whether the device is out of the group, or relays say that its user was out before it could join.
+    pub(crate) fn is_over(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_none_or(|group| {
+            matches!(group.info().status, Status::Removed | Status::Deleted) || group.is_invited_in_vain()
+        })
+    }
+
     /// Forgets a group that the device has left, or that was deleted. The caller erases its rows.
     pub(crate) fn clear_group(&mut self, host: &mut impl Host, group: GroupId) -> Result<(), Error> {
-        let Some(status) = self.group(group).map(|info| info.status) else { return Ok(()) };
-        if !matches!(status, Status::Removed | Status::Deleted) || self.shared.changes.count_in(group) > 0 {
+        if self.group(group).is_none() {
+            return Ok(());
+        }
+        if !self.is_over(group) || self.shared.changes.count_in(group) > 0 {
             return Err(Error::Invalid("only a group that was left or deleted can be cleared".into()));
         }
         self.groups.touch(group).into_iter().for_each(|group| group.clear(host, &self.shared.account));

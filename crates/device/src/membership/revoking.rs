@@ -132,10 +132,18 @@ impl Membership {
             }
         }
         // Whom it must name depends on earlier revocations of the device. It does not wait for a majority to return.
-        let may_read_more = host.relay().is_none()
-            || host.reachable().len() >= MAJORITY && self.shared.stale.contains(&account.keys_topic());
-        if unsent.named.len() > 1 && may_read_more {
-            return None;
+        // One that spares only its signer needs no more, since any list that lets the signer act has that name too.
+        if unsent.named.len() > 1 || unsent.revocation.spared.len() > 1 {
+            // The session may be dead without the device knowing.
+            let lookup = unsent.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user));
+            let is_read = match host.reachable().len() >= MAJORITY {
+                true => {
+                    !self.shared.stale.contains(&account.keys_topic())
+                        && (lookup.is_answered() || unsent.is_lookup_refused)
+                }
+                false => self.has_own_relays_directory,
+            };
+            (host.relay().is_some() && is_read).then_some(())?;
         }
         let listed = account.known_holders().into_iter().filter_map(|(held, _)| held.claimed_device());
         // A new device counts itself in before every relay has heard that its code was accepted.
@@ -214,7 +222,13 @@ impl Membership {
         let chains = holders.filter(|held| held.claimed_device().is_some_and(|id| named.contains(&id)));
         let linkers = chains.flat_map(|held| held.certifier().links).map(|(id, _)| id);
         let linkers: BTreeSet<_> = linkers.filter(|id| !named.contains(id)).collect();
-        Ok(Revocation::sign_with_pardons(signer, device, spared, named.into_iter().chain(linkers)))
+        let along = account.directory.revoked_along_with(&named);
+        Ok(Revocation::sign_with_pardons(
+            signer,
+            device,
+            spared,
+            named.iter().copied().chain(linkers).chain(along),
+        ))
     }
 }
 

@@ -118,6 +118,9 @@ impl Mailbox {
         if self.feed.is_behind() {
             self.feed.fetch(&mut core.context, None);
         }
+        if matches!(topic, Topic::Keys(_)) && self.feed.is_caught_up() {
+            core.membership.handle_directory_caught_up();
+        }
         if self.witnesses.is_synced && !self.is_resuming {
             core.membership.handle_mail_read(topic);
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::{Draft, Roster};
-use crate::{Action, Intent, Reason, Role};
+use crate::{Action, Intent, Outcome, Reason, Role};
 
 /// Something that an epoch can change, and that a change asked before it must not undo.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +82,14 @@ impl Roster {
     /// Whether it holds every change after the epoch `known`.
     pub fn remembers(&self, known: u64) -> bool {
         known.saturating_add(1) >= self.oldest_open_epoch()
+    }
+
+    /// Whether someone who knew this epoch may have tried to remove a user who is no member, which takes back an add.
+    /// Only the refusal is kept, and it names no user.
+    pub fn may_have_removed_in_vain(&self, known: u64) -> bool {
+        let mut later = self.decided.iter().filter(|((named, _), _)| *named >= known);
+        known < self.oldest_open_epoch()
+            || later.any(|(_, outcome)| *outcome == Outcome::Refused(Reason::UnknownTarget))
     }
 
     /// An author who lacks the right is left to be refused for that.

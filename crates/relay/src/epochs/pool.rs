@@ -24,6 +24,8 @@ const MEMBER_SHARE: Size = Size { intents: 64, bytes: 128 << 10 };
 const REMOVALS_PAST_SHARE: usize = 4;
 /// And how many devices that the user's recovery key has started may still ask for their seats.
 const RECOVERIES_PAST_SHARE: usize = 4;
+/// Of one device. It asks anew when it has no answer.
+const JOINS_IN_BULK: usize = 4;
 /// A committer's date may be this far behind the relay's.
 const DATE_MARGIN_S: u64 = 2;
 /// Intents that name an epoch unknown here may never become valid, so they get only a little room.
@@ -149,16 +151,20 @@ impl Pool {
         self.entries.insert(place, entry);
     }
 
-    fn has_room_for(&self, intent: &Intent, roster: &Roster) -> bool {
+    fn has_room_for(&self, caller: Caller, intent: &Intent, roster: &Roster) -> bool {
         let payer = roster.payer(intent);
         let used = self.shares.get(&payer).copied().unwrap_or_default();
-        let share = if payer.asks_in_bulk { BULK_SHARE } else { MEMBER_SHARE };
-        let of_author = self.entries.values().filter(|entry| entry.intent.author() == intent.author());
+        let of_author = || self.entries.values().filter(|entry| entry.intent.author() == intent.author());
+        // All who hold a link have one share, and any of them can make up authors. Each needs a session for the bulk.
+        let is_join = matches!(intent.action(), Action::Join { .. } | Action::JoinPardoned { .. });
+        let is_crowding =
+            is_join && (intent.author() != caller.device || of_author().count() >= JOINS_IN_BULK);
+        let share = if payer.asks_in_bulk && !is_crowding { BULK_SHARE } else { MEMBER_SHARE };
         let is_recovery = |intent: &Intent| roster.seats_recovered_device(payer, intent);
         let recoveries =
             self.entries.values().filter(|entry| entry.payer == Some(payer) && is_recovery(&entry.intent));
         self.bytes < MAX_POOL_BYTES && used.intents < share.intents && used.bytes < share.bytes
-            || roster.frees_a_seat(intent) && of_author.count() < REMOVALS_PAST_SHARE
+            || roster.frees_a_seat(intent) && of_author().count() < REMOVALS_PAST_SHARE
             || is_recovery(intent) && recoveries.count() < RECOVERIES_PAST_SHARE
     }
 }
@@ -184,7 +190,7 @@ impl<H: Host> Group<'_, H> {
             self.probe();
             return Err(Refusal::NotMember { epoch: self.newest() });
         }
-        if !self.pool.ids.contains(&intent.id()) && !self.pool.has_room_for(&intent, &roster) {
+        if !self.pool.ids.contains(&intent.id()) && !self.pool.has_room_for(caller, &intent, &roster) {
             return Err(Refusal::TooFast { retry_ms: RETRY_MS });
         }
         self.note_submission(caller);

@@ -1,11 +1,13 @@
 //! A member that changes the group as fast as it can.
 
 use rand::SeedableRng;
-use tessellate_device::membership::{Change, Enrolment, Identity, Role};
-use tessellate_group::{Action, KeyPackage};
+use tessellate_device::membership::{Change, Enrolment, Host, Identity, Role};
+use tessellate_group::{Action, Intent, KeyPackage, Revocation};
 use tessellate_sim::{Dev, Setup, World, ms};
+use tessellate_wire::device::Request;
 use tessellate_wire::epoch::LeafProof;
-use tessellate_wire::{GroupId, Rng, SecretKey};
+use tessellate_wire::log::Records;
+use tessellate_wire::{GroupId, Rng, SecretKey, Topic};
 
 use crate::invites::{accept, invite};
 use crate::seats::{identity, submit};
@@ -131,4 +133,36 @@ fn a_links_holder_with_changed_code_delays_no_other_join() {
         world.run_within(seconds(30), |world| world.is_member(bob, group)),
         "the join waits behind the other holder"
     );
+}
+
+#[test]
+fn nor_does_it_fill_the_links_room_at_the_relays() {
+    for has_many_authors in [true, false] {
+        let mut world = World::new(1);
+        let [ann, eve, bob] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        let link = invite(&mut world, ann, group, Role::Viewer);
+        let (own, epoch, rng) = (identity(&world, eve), world.epoch(ann, group), &mut Rng::seed_from_u64(1));
+        // Large ones fill it as thousands of small ones would.
+        let pardon = Box::new(Revocation::sign(&own, own.device(), vec![own.device(); 1_500]));
+        let mut send_one = |world: &mut World| {
+            let made_up = Identity::of_user(SecretKey::generate(rng));
+            let author = if has_many_authors { &made_up } else { &own };
+            let pass = LeafProof::new(&link.seat().0.key, group, author.device());
+            let package = KeyPackage::unpublished(&identity(world, ann), rng);
+            let action = Action::JoinPardoned { pass, package, pardon: pardon.clone() };
+            let records = Records::one(Intent::sign(author, group, epoch, action, rng).record());
+            let request =
+                Request::Submit { topic: Topic::Intents(group), records, resend: true, frees: None };
+            world.act(eve, |core| core.with_membership(|_, host| host.send(request)));
+            world.run_for(ms(20));
+        };
+        (0..400).for_each(|_| send_one(&mut world));
+        accept(&mut world, bob, &link);
+        let has_joined = (0..1_500).any(|_| {
+            send_one(&mut world);
+            world.is_member(bob, group)
+        });
+        assert!(has_joined, "the join finds no room");
+    }
 }

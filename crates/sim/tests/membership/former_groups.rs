@@ -1,8 +1,10 @@
 //! Groups that the user has left, or that were deleted.
 
 use tessellate_device::membership::{Change, Status};
-use tessellate_sim::{Dev, World};
+use tessellate_sim::{Dev, Fate, Message, World};
 use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use yrs::{Map, WriteTxn};
 
 use crate::support::{Membership, seconds};
 
@@ -87,4 +89,35 @@ fn a_device_that_had_rotated_returns_alone_and_a_store_from_before_that_does_not
         world.run_for(seconds(20));
         assert!(world.is_member(stolen, group) && world.board(stolen, group).is_empty());
     }
+}
+
+#[test]
+fn one_that_the_user_was_out_of_before_its_device_had_joined_can_be_cleared() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.to == bob.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_until("it is invited", |world| world.group(bob, group).is_some());
+    world.open(bob, group);
+    world.act(bob, |core| {
+        let document = core.document(group.first_board()).unwrap();
+        let ((), update) =
+            document.edit(|edit| _ = edit.get_or_insert_map("map").insert(edit, "key", "only copy"));
+        core.submit_edit(group.first_board(), update.unwrap()).unwrap();
+    });
+    world.commit(ann, group, world.removing(bob));
+    world.stop_tampering();
+    world.run_until("it is refused", |world| world.device(bob).board_status(group.first_board()).refused > 0);
+    world.close(bob, group);
+    assert!(world.act(bob, |core| core.clear_group(group)).is_err(), "refused work is erased");
+    world.act(bob, |core| core.discard_refused(group.first_board()));
+    world.act(bob, |core| core.clear_group(group)).unwrap();
+    assert_eq!(world.device(bob).export(group.first_board()), Ok(None));
+
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_until("it joins", |world| world.is_member(bob, group));
 }

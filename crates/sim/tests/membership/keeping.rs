@@ -1,17 +1,19 @@
 //! A device that its user keeps stays, or gets its seats back, in any order of events.
 
+use rand::SeedableRng;
 use tessellate_device::membership::{
-    Asked, Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking,
+    Asked, Committed, DeviceStanding, Enrolment, Host, RecoveryKey, Refused, Revoking,
 };
-use tessellate_group::{BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION};
-use tessellate_sim::{Dev, Fate, Message, Setup, World};
+use tessellate_group::{BASE_RULES, MAX_SEATS_PER_USER, Mail, RULES_VERSION, Revocation};
+use tessellate_sim::{Dev, Fate, Message, Place, Setup, World, keys_mail, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::{Features, Topic};
+use tessellate_wire::{Features, Rng, Topic};
 
 use crate::devices::revoke_with;
 use crate::pardons::revoked;
 use crate::recovery_keys::replaced;
 use crate::revoking::{is_seated, linked};
+use crate::seats::identity;
 use crate::support::{Membership, seconds};
 
 pub fn keeping(world: &World, kept: &[Dev], key: Option<&RecoveryKey>) -> Revoking {
@@ -182,7 +184,7 @@ fn a_pardoned_device_links_one_that_reads_of_the_theft_before_the_pardon() {
     let stolen = linked(&mut world, laptop);
     revoked(&mut world, stolen, laptop);
     // Its log is read last.
-    world.prefer_relay(laptop, tessellate_sim::relay(4));
+    world.prefer_relay(laptop, relay(4));
     world.restart(laptop);
     world.run_for(seconds(5));
     revoke_keeping(&mut world, [laptop, stolen], &[], Some(&key)).unwrap();
@@ -231,5 +233,68 @@ fn a_device_stays_though_a_second_revoker_knows_neither_it_nor_the_first_revocat
         assert_eq!(seated, [false, false, true, true], "with the recovery key: {has_key}");
         assert_eq!(world.device(watch).membership().standing(), DeviceStanding::Active);
         assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Revoked);
+    }
+}
+
+/// The first list names only the kept devices, as release 0.6 made it. The tablet has not heard of the watch.
+fn revoke_after_release_0_6(in_reach: usize, have_they_heard: bool) {
+    let mut world = World::new(1);
+    let [desktop] = world.add_users();
+    let laptop = linked(&mut world, desktop);
+    let phone = linked(&mut world, laptop);
+    let tablet = linked(&mut world, phone);
+    let side: Vec<Place> = (0..in_reach).map(|seat| relay(seat).into()).chain([tablet.into()]).collect();
+    world.partition(if have_they_heard { &side[in_reach..] } else { &side });
+    let watch = linked(&mut world, phone);
+    [laptop, phone].into_iter().for_each(|device| world.destroy(device));
+    let second = revoke_with(&mut world, tablet, laptop, &Revoking::default());
+    let (signer, kept) = (identity(&world, desktop), [tablet, watch].map(|device| world.device_id(device)));
+    let first = Mail::Revocation(Revocation::sign(&signer, world.device_id(laptop), kept.into()));
+    let (topic, record) = keys_mail(&signer, &first, &mut Rng::seed_from_u64(1));
+    world.act(desktop, |core| core.with_membership(|_, host| host.post(topic, record.into())));
+    world.run_for(seconds(5));
+    world.heal();
+    world.partition(&side);
+    world.run_until("it knows of a revocation", |world| {
+        crate::one_user::is_listed_as_revoked(world, tablet, world.device_id(laptop))
+    });
+    world.run_for(seconds(5));
+    world.heal();
+    world.await_outcome(tablet, second).unwrap();
+    world.run_for(seconds(10));
+    assert_eq!(world.device(watch).membership().standing(), DeviceStanding::Active, "the watch has fallen");
+}
+
+#[test]
+fn so_does_one_that_release_0_6_has_kept() {
+    [5, 2].into_iter().for_each(|in_reach| revoke_after_release_0_6(in_reach, true));
+}
+
+/// A known issue: no list can name a device that its signer has had no way to hear of.
+#[test]
+#[should_panic(expected = "the watch has fallen")]
+fn so_does_one_of_which_the_relays_in_reach_have_not_heard() {
+    revoke_after_release_0_6(2, false);
+}
+
+#[test]
+fn a_pardon_brings_back_a_device_that_fell_only_with_the_pardoned_one() {
+    for is_named in [false, true] {
+        let mut world = World::new(1);
+        let (desktop, key) = world.add_user();
+        let group = world.group_of(desktop, &[]);
+        let [laptop, stolen] = [(); 2].map(|()| linked(&mut world, desktop));
+        let phone = linked(&mut world, laptop);
+        let tablet = linked(&mut world, phone);
+        world.assert_members(group, &[desktop, laptop, phone, tablet, stolen]);
+        revoke_keeping(&mut world, [stolen, laptop], &[tablet], None).unwrap();
+        if is_named {
+            revoke_keeping(&mut world, [stolen, phone], &[tablet], None).unwrap();
+        }
+        world.run_for(seconds(5));
+        revoke_keeping(&mut world, [desktop, stolen], &[laptop], Some(&key)).unwrap();
+        world.run_for(seconds(30));
+        let seated = [laptop, phone, tablet].map(|device| is_seated(&mut world, desktop, group, device));
+        assert_eq!(seated, [true, !is_named, true], "the phone was revoked by name: {is_named}");
     }
 }

@@ -1,9 +1,9 @@
 //! A user who has left can return by a link that is still open, but only by asking after the leave.
 
-use tessellate_device::membership::{Change, InviteLink, LinkTerms, Role};
+use tessellate_device::membership::{Change, Host, InviteLink, LinkTerms, Role};
 use tessellate_group::Reason;
 use tessellate_sim::{Dev, World};
-use tessellate_wire::GroupId;
+use tessellate_wire::{GroupId, encode};
 
 use crate::invites::accept;
 use crate::revoking::linked;
@@ -76,4 +76,31 @@ fn a_device_with_a_slow_clock_joins_after_its_user_has_left() {
     world.jump_clock(phone, -3600, seconds(0));
     world.start(phone);
     join(&mut world, phone, &link);
+}
+
+#[test]
+fn a_join_that_release_0_6_has_stored_is_as_old_as_its_change() {
+    for is_stale in [false, true] {
+        let (mut world, [_, bob], group, link) = with_a_lasting_link();
+        let phone = linked(&mut world, bob);
+        world.isolate(phone);
+        let early = is_stale.then(|| accept(&mut world, phone, &link));
+        world.run_for(seconds(5));
+        join(&mut world, bob, &link);
+        world.commit(bob, group, Change::Leave);
+        world.run_for(seconds(5));
+        let waiting = early.unwrap_or_else(|| accept(&mut world, phone, &link));
+        world.act(phone, |core| {
+            core.with_membership(|_, host| {
+                // That release's wishes end before their date.
+                let [(key, wish)] = &host.rows().scan_bytes(b"W")[..] else { panic!("it has one wish") };
+                let undated = &wish[..wish.len() - encode(&host.own_date()).len()];
+                host.rows_mut().put_bytes(key.to_vec(), undated.to_vec());
+            })
+        });
+        world.run_for(seconds(1));
+        world.restart(phone);
+        world.heal();
+        assert_eq!(world.await_outcome(phone, waiting).is_err(), is_stale);
+    }
 }

@@ -7,7 +7,7 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{DeviceId, Rng, Topic};
 
 use crate::devices::make_code;
-use crate::invites::invite;
+use crate::invites::{accept, invite};
 use crate::revoking::{is_seated, linked};
 use crate::support::{DAY_S, Membership, seconds};
 
@@ -282,4 +282,21 @@ fn a_maker_that_was_closed_seats_the_device_whose_code_has_lost_its_seat_meanwhi
     world.destroy(old);
     world.start(new);
     world.run_until("it joins", |world| world.is_member(new, group));
+}
+
+#[test]
+fn a_join_by_a_device_whose_code_has_expired_is_refused() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let (link, code) = (invite(&mut world, ann, group, Role::Editor), make_code(&mut world, bob));
+    world.run_for(seconds(2));
+    let_time_pass(&mut world, 2 * 3600);
+    let late = world.add_device(Enrolment::Link(code));
+    // The first is asked for before the device knows.
+    for _ in 0..2 {
+        let join = accept(&mut world, late, &link);
+        assert_eq!(world.await_outcome(late, join).unwrap_err().0, DeviceStanding::CodeExpired.to_string());
+        assert!(!world.device(late).has_unsaved_work());
+    }
 }

@@ -365,7 +365,26 @@ fn a_removed_viewer_learns_its_outcome_from_relays_that_were_all_refilled() {
 
 #[test]
 fn an_add_that_was_taken_back_does_not_commit_from_a_backup() {
-    let mut world = World::new(1);
+    let (mut world, [ann, backup], _, add) = with_an_add_taken_back(World::new(1));
+    world.destroy(ann);
+    world.start(backup);
+    assert_eq!(world.await_outcome(backup, add), refused(Reason::Superseded));
+}
+
+#[test]
+fn nor_from_one_that_starts_from_a_checkpoint() {
+    let (mut world, [ann, backup], group, add) = with_an_add_taken_back(world_with_checkpoints(1));
+    let [bob] = world.add_users();
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_until("Bob joins", |world| world.is_member(bob, group));
+    world.destroy(ann);
+    age(&mut world, bob, group);
+    world.start(backup);
+    let outcome = world.await_outcome(backup, add);
+    assert!(outcome.is_err_and(|why| why.0.contains("away too long")), "the guest is in");
+}
+
+fn with_an_add_taken_back(mut world: World) -> (World, [Dev; 2], GroupId, membership::ChangeId) {
     let [ann, guest] = world.add_users();
     let group = world.group_of(ann, &[]);
     world.set(ann, group, "key", "deleted");
@@ -380,9 +399,7 @@ fn an_add_that_was_taken_back_does_not_commit_from_a_backup() {
     world.heal();
     assert!(world.await_outcome(ann, add).is_err());
     assert_eq!(world.await_outcome(ann, removal), refused(Reason::UnknownTarget));
-    world.destroy(ann);
-    world.start(backup);
-    assert_eq!(world.await_outcome(backup, add), refused(Reason::Superseded));
+    (world, [ann, backup], group, add)
 }
 
 /// A known issue: the roster forgets a commit once its author has shown that it has seen it.

@@ -1,5 +1,6 @@
 //! A group takes up newer rules only when its devices can follow them, or an admin accepts leaving one behind.
 
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Committed, Refused};
 use tessellate_group::RULES_VERSION;
 use tessellate_sim::{Dev, Setup, World};
@@ -91,8 +92,19 @@ fn relays_vote_for_no_rules_that_they_have_not_switched_on() {
 /// Release 0.6 revokes no device while one of its groups has rules that it cannot follow.
 #[test]
 fn newer_rules_wait_for_a_device_that_is_away_for_weeks() {
+    wait_for_weeks(false);
+}
+
+#[test]
+fn and_for_one_that_is_in_use_for_weeks() {
+    wait_for_weeks(true);
+}
+
+fn wait_for_weeks(is_in_use: bool) {
     let (mut world, [ann, bob, cat], group) = with_one_behind();
-    world.kill(cat);
+    if !is_in_use {
+        world.kill(cat);
+    }
     for _ in 0..6 {
         RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, seconds(0)));
         world.run_for(seconds(20));
@@ -100,11 +112,38 @@ fn newer_rules_wait_for_a_device_that_is_away_for_weeks() {
             world.install_release(device, NEXT);
             world.commit(device, group, Change::Rotate);
         }
+        if is_in_use {
+            world.install_release(cat, RULES_VERSION);
+            world.commit(cat, group, Change::Rotate);
+        }
     }
-    world.start(cat);
+    if !is_in_use {
+        world.start(cat);
+    }
     [ann, bob, cat].into_iter().for_each(|device| world.open(device, group));
     world.commit(ann, group, Change::Rotate);
     world.run_for(seconds(10));
     assert!(!needs_upgrade(&world, cat, group));
     world.assert_members(group, &[ann, bob, cat]);
+}
+
+/// Its command line would revoke no device.
+#[test]
+fn a_native_device_of_release_0_6_is_told_of_a_newer_group_and_joins_it_only_after_its_upgrade() {
+    let mut world = World::new(1);
+    let [ann, cat] = world.add_users();
+    world.pass_for_release_0_6(cat, true);
+    let group = world.group_of(ann, &[]);
+    world.commit(ann, group, world.adding(&[cat]));
+    world.save(ann, group, "early");
+    world.act(cat, |core| core.with_membership(|groups, host| groups.sync(host, group)));
+    world.run_for(seconds(10));
+    let membership = world.device(cat).membership();
+    assert!(membership.is_in_step(group) && membership.groups().next().is_none(), "it holds up a sync");
+    let says_upgrade = |event: &Event| matches!(event, Event::Throttled { refusal, .. } if refusal.to_string().contains("upgrade the app"));
+    assert!(world.events(cat).iter().any(says_upgrade));
+
+    world.pass_for_release_0_6(cat, false);
+    world.run_until("it joins", |world| world.is_member(cat, group));
+    world.await_key(cat, group, "early");
 }

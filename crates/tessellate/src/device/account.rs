@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tessellate_sdk::{
-    Asked, DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key,
+    Asked, Code, DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key,
 };
 use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
 use time::OffsetDateTime;
@@ -252,7 +252,8 @@ impl Service {
             ensure!(standing != DeviceStanding::Revoked, REVOKED);
             if !standing.is_turned_down() {
                 client.check_key_took_over(key)?;
-                return print_unless_failed(synced, || output::line(client.user()));
+                print_unless_failed(synced, || output::line(client.user()))?;
+                return check_seated(session);
             }
             is_of_use = false;
             let is_empty = client.groups()?.iter().all(|info| info.status == Status::Joining)
@@ -301,7 +302,22 @@ pub fn read_input<T: FromStr>() -> std::io::Result<String> {
 }
 
 async fn announce(session: &Session) -> anyhow::Result<()> {
-    print_unless_failed(session.sync_everything().await, || output::line(session.client.user()))
+    let synced = session.sync_everything().await;
+    print_unless_failed(synced, || output::line(session.client.user()))?;
+    check_seated(session)
+}
+
+/// A sync passes over a group that has no room for the device.
+fn check_seated(session: &Session) -> anyhow::Result<()> {
+    for info in session.client.changes()? {
+        if let (Asked::Join, Some(group), Some(Err(why))) = (info.asked, info.group, info.outcome)
+            && why.code() == Code::TooLarge
+            && session.client.group(group).info()?.is_none_or(|it| it.status == Status::Joining)
+        {
+            bail!("the device is set up, but group {group} has no room for another of this user's devices");
+        }
+    }
+    Ok(())
 }
 
 async fn link(session: &Session) -> anyhow::Result<()> {

@@ -226,7 +226,7 @@ async fn clear(session: &Session, group: GroupId) -> anyhow::Result<()> {
     match group.info()?.map(|info| info.status) {
         None => bail!("this device holds no such group"),
         // The device may not have heard of its removal yet.
-        Some(Status::Member) => _ = session.prepare(group.id()).await,
+        Some(Status::Member | Status::Joining) => _ = session.prepare(group.id()).await,
         Some(_) => {}
     }
     let is_former = group.info()?.is_some_and(|info| info.status != Status::Member);

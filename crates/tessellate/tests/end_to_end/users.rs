@@ -1,7 +1,11 @@
 //! Users with several devices: linking, revoking and recovering.
 
+use std::time::Duration;
+
 use serde_json::json;
-use tessellate_sdk::{Enrolment, GroupId};
+use tessellate_device::membership::Change;
+use tessellate_group::{BASE_RULES, MAX_SEATS_PER_USER};
+use tessellate_sdk::{Enrolment, GroupId, Role, generate_recovery_key};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{Refusal, Topic, encode};
 
@@ -209,4 +213,30 @@ async fn a_revoked_device_and_one_that_it_links_hear_of_no_new_group() {
     let phone = link(&relays, &alice, "phone");
     assert_eq!(phone.board(&bob.group_with(&[&alice])), json!({}));
     assert_eq!(phone.json(&["group", "list"]).as_array().unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_that_a_group_has_no_room_for_fails() {
+    let (relays, key) = (Relays::start(), generate_recovery_key());
+    let (thief, bob) = (Puppet::start(&relays, 0, Enrolment::NewUser(key.clone())), relays.user("bob"));
+    // Bob never consents to newer rules, which would make room.
+    thief.lock().config.membership.newest_rules = BASE_RULES;
+    thief.restart_after(Duration::ZERO);
+    let created = thief.lock().core.with_membership(|membership, host| membership.create_group(host, ""));
+    let (group, _) = created.unwrap();
+    eventually(|| thief.is_member(group));
+    thief.change(group, Change::Add { users: vec![bob.user.parse().unwrap()], role: Role::Viewer });
+    eventually(|| !thief.lock().core.has_unsaved_work());
+    for _ in 0..MAX_SEATS_PER_USER {
+        thief.lock().core.with_membership(|membership, host| membership.link_device(host)).unwrap();
+    }
+    eventually(|| !thief.lock().core.has_unsaved_work());
+    thief.lock().is_offline = true;
+
+    let new = Home::empty(relays.path("new"));
+    for _ in 0..2 {
+        let outcome = new.run(&["recover", "--federation", &relays.federation(), &key.to_string()]);
+        assert!(outcome.stderr.contains(&format!("group {group} has no room")), "{outcome:?}");
+        assert_eq!(outcome.expect(1), thief.user().to_string());
+    }
 }

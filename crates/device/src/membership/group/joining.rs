@@ -398,6 +398,18 @@ impl Group {
         }
     }
 
+    pub fn is_joining_by_link(&self) -> bool {
+        self.wishes.values().any(|wish| matches!(wish.goal, Goal::Join(_)))
+    }
+
+    /// No group seats a device that relays have turned down.
+    pub fn refuse_joins(&mut self, context: &mut Context, why: &Refused) {
+        self.guests.end(context.host, |guest| matches!(guest.way, Way::Link(_)));
+        for id in self.wish_ids(|wish| matches!(wish.goal, Goal::Join(_))) {
+            self.end_wish(context, id, Part::Refused(why.clone()));
+        }
+    }
+
     /// The oldest link that waits. They are tried in turn.
     fn invite_link(&self) -> Option<(Way, InviteLink)> {
         self.wishes.iter().find_map(|(id, wish)| match &wish.goal {

@@ -107,8 +107,12 @@ impl Group {
         let (wish, guest) = (self.wishes.get(&id)?, self.guests.get(way)?);
         let (epoch, unix_s) =
             guest.replica.as_ref()?.member.roster().leave_of(context.account.identity().user())?;
-        let is_older = context.host.own_date().saturating_sub(wish.asked_on)
-            > context.host.date()?.saturating_sub(unix_s);
+        let age_s = match wish.change.and_then(|change| context.changes.ledger.get(change)) {
+            // Earlier releases dated only the change.
+            Some(info) if wish.asked_on == 0 => context.host.clock().unix_s.saturating_sub(info.asked_unix_s),
+            _ => context.host.own_date().saturating_sub(wish.asked_on),
+        };
+        let is_older = age_s > context.host.date()?.saturating_sub(unix_s);
         Some(wish.known_epoch < epoch && guest.seated_in()? <= epoch && is_older)
     }
 
@@ -122,9 +126,12 @@ impl Group {
         let user = context.account.identity().user();
         for id in self.wish_ids(|wish| wish.intent.is_none()) {
             let goal = &self.wishes[&id].goal;
+            let may_be_taken_back = matches!(goal, Goal::Add { user, .. } if roster.role(*user).is_none())
+                && roster.may_have_removed_in_vain(left);
+            let is_known = roster.remembers(left) && !may_be_taken_back;
             let why = match goal.is_superseded(user, roster, left) {
                 true => Reason::Superseded.into(),
-                false if roster.remembers(left) || goal.gives_way_to(user).is_empty() => continue,
+                false if is_known || goal.gives_way_to(user).is_empty() => continue,
                 false => Refused(AWAY_TOO_LONG.into()),
             };
             self.end_wish(context, id, goal.refused(why));
