@@ -9,6 +9,12 @@ The add was never signed, and so never refused. A sync waited for it.
 
 **Test.** `an_add_that_an_editor_asks_for_before_it_has_connected_is_refused`.
 
-## Still open
+## The other seeds
 
-The sweep had 45 failing seeds, of which 40 pass with this fix. In 560010255, 560015049, 560015103 and 560015830 a change of the group's founder still waits. In 560001371 a newcomer is given deleted text. None of the five is fully traced. In 560015103 an add waits while its device slowly uploads a blob, and in 560015830 the device is still downloading on a narrow line.
+The sweep had 45 failing seeds, of which 40 pass with this fix. In 560001371 [a newcomer is given deleted text](newcomer-gets-deleted-text-in-a-seed.md). In the other four an add waited for its snapshot.
+
+| Seeds | Cause |
+|---|---|
+| 560015049, 560015830 | [Two admins presented snapshots in turn](two-sharers-present-in-turn.md), and that filled a third's narrow line. |
+| 560010255 | [A lie had made the adder forget a retired log](fold-lacks-a-forgotten-log.md). |
+| 560015103 | There is no fault. The adder uploads a snapshot of over 400 kB once, at the full speed of its line of 64 kbit/s, which takes over the minute that a seed allows. |

@@ -20,3 +20,5 @@
 | Stop answering, and so count as silent. | Lost values alone would then be enough for a liar's fork. |
 
 With the patch such a change took about 5 s. A safe fix has to bring the relay the value's premises, bound to its hash.
+A header could hold the digest of those premises, which every voter with the value would check, and a relay could then assent to the header alone. That was weighed and not built.
+It would change what is signed and voted on, and help only groups under version 5, for a trunk that loses every value and no other message while the committer is also cut off from both relays.

@@ -13,3 +13,8 @@ fn a_seed_replays_exactly() {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
     }
 }
+
+#[test]
+fn an_add_ends_although_a_liar_has_made_its_author_forget_a_retired_log() {
+    assert_eq!(run_seeds(560_010_255..560_010_256), []);
+}

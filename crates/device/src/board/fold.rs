@@ -103,6 +103,15 @@ impl Fold {
         }
     }
 
+    /// For a new snapshot. A relay's lie may have made the device forget a log that a base has retired.
+    pub fn cover_forgotten(&mut self, reach: &Heads) {
+        for &(log, head) in reach.iter().filter(|it| !is_mark(it) && !it.0.is_branch()) {
+            if let Err(place) = self.covers.binary_search_by_key(&log, |(covered, _)| *covered) {
+                self.covers.insert(place, (log, head));
+            }
+        }
+    }
+
     /// Members skip a malformed one alike.
     pub fn add_update(&mut self, update: Bytes) {
         self.updates.extend(Some(update).filter(|update| outline::check(update).is_ok()));

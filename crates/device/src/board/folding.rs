@@ -152,6 +152,9 @@ impl Folding {
                 Fetched::Unusable => return Progress::Failed,
             };
             let reach = base.enter(&offers.trimmed, feed, &reading.fold.cursor);
+            if self.notice.is_none() {
+                reading.fold.cover_forgotten(&reach);
+            }
             reading.fold.add_base(*base, &reach, notice);
             reading.bases.pop();
             self.stalls_at = core.context.now() + FOLD_STALLS_AFTER;

@@ -43,6 +43,8 @@ struct Share {
     was_synced: bool,
     /// Relays have been asking in vain for a writer to confirm the last snapshot.
     has_awaited_confirmation: bool,
+    /// When a snapshot first lacked only its confirmation.
+    covered_at: Option<Time>,
     /// How many renewals have begun for it, and when the next may.
     attempts: u32,
     retry_at: Time,
@@ -121,6 +123,7 @@ impl Renewing {
                 syncing_since,
                 was_synced,
                 has_awaited_confirmation: false,
+                covered_at: None,
                 attempts: 0,
                 retry_at: now,
             }
@@ -157,7 +160,9 @@ impl Renewing {
                 context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
             let is_overdue = is_hurried
                 || share.has_awaited_confirmation && is_presented
-                || context.is_due(topic, *self.proposed_at.get_or_insert(now) + wait);
+                || context.is_due(topic, *self.proposed_at.get_or_insert(now) + wait)
+                // Two sharers cannot tell what each other's marks cover, and would take turns to begin the wait anew.
+                || context.is_due(topic, *share.covered_at.get_or_insert(now) + 2 * wait);
             return has_read_all && is_overdue && (is_presented || !snapshotting.is_busy());
         }
         // A fold may give way to a confirmation, or meet a removal or a trim.

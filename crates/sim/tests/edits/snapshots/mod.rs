@@ -9,6 +9,7 @@ mod questions;
 mod reading;
 mod removals;
 mod renewing;
+mod rival_shares;
 mod seconding;
 mod sharing_times;
 mod staying_hidden;
