@@ -15,10 +15,14 @@ Chunks that have come and wait to be opened must not count as missing. Otherwise
 
 The scripts are in `streams.rs`. The [check was wrong too](attachment-checks-ignore-the-line.md), but the corrected one caught each of the three.
 
+## An upload that came back to a relay
+
+In seed 179643031, at 60a3a26c, a log's chunks were not consecutive, so a guess fell past its end. One empty page ended all guessing, and the reader went through the logs in order.
+It now tries halfway between its last known chunk and that end, within the same eight guesses. In `a_range_of_an_upload_that_left_a_relay_and_came_back_costs_only_a_few_guesses`, two late chunks of 100 cost 8, where they cost all 100.
+
 ## Still open
 
-Three seeds miss the range's limit at 64 kbit/s. None stalls. We did not raise the limit again.
+Two seeds miss the range's limit at 64 kbit/s. None stalls. We did not raise the limit again.
 
-- **179643031, at 60a3a26c.** The second log's chunks are not consecutive, so a guess falls past its end. One empty page ends all guessing, and the reader goes through the first log in order. It should first try the rest of the log that it overshot.
 - **179360975, at 647507ee.** About 70 kB of boards and witnesses share the line, which the check does not count as owed.
 - **179486575, at 647507ee.** The attachment has four logs, and a liar withholds two pages.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tessellate_wire::Topic;
-use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Header;
 
 use crate::reading::cursor::{Arrival, Cursor};
@@ -27,6 +27,8 @@ pub(crate) struct Seeking {
     whole: Option<Range<u64>>,
     /// For each log, the number of records before some chunk, and that chunk's index.
     landmarks: BTreeMap<LogId, (u64, u64)>,
+    /// For each log, the first position from which a guess for the sought chunk has brought nothing.
+    ends: BTreeMap<LogId, u64>,
     sought: u64,
     /// How many are missing in a row from that one on.
     in_a_row: u32,
@@ -50,7 +52,7 @@ impl Seeking {
         );
         let Some(&sought) = missing.first() else { return false };
         if std::mem::replace(&mut self.sought, sought) != sought {
-            self.misses = 0;
+            (self.misses, self.ends) = Default::default();
         }
         self.in_a_row = (sought..).take_while(|index| missing.contains(index)).count() as u32;
         true
@@ -64,11 +66,7 @@ impl Seeking {
 
     /// Where to fetch from: the `cursor`, which goes in order, or further on in each log that should not have the chunk there.
     pub fn guess(&self, cursor: &Cursor) -> Option<Cursor> {
-        let start = |(log, (before, index)): (&LogId, &(u64, u64))| {
-            let position = (before + self.sought).checked_sub(*index).unwrap_or(PAST_THE_END);
-            (position > cursor.position(*log)).then_some((*log, Head { position, ..Head::START }))
-        };
-        let skips = Vec::from_iter(self.landmarks.iter().filter_map(start));
+        let skips = self.skips(cursor);
         (!skips.is_empty() && self.misses < GUESSES).then(|| {
             let mut heads = BTreeMap::from_iter(cursor.heads());
             heads.extend(skips);
@@ -79,7 +77,14 @@ impl Seeking {
     /// Returns the page's records if they lie beyond the cursor, as a guess has asked.
     pub fn handle_page(&mut self, topic: &Topic, cursor: &Cursor, runs: &[Run]) -> Option<Vec<Arrival>> {
         let may_be_guessed = self.misses < GUESSES;
-        self.misses = if runs.is_empty() { GUESSES } else { GUESSES.min(self.misses + 1) };
+        self.misses = GUESSES.min(self.misses + 1);
+        if runs.is_empty() {
+            let skips = self.skips(cursor);
+            self.ends.extend(skips.iter().map(|(log, head)| (*log, head.position)));
+            if self.skips(cursor) == skips {
+                self.misses = GUESSES;
+            }
+        }
         let run = runs.first().filter(|run| may_be_guessed && run.after.position < PAST_THE_END)?;
         let index = Header::of(run.records.iter().next()?)?.sequence;
         self.landmarks.insert(run.log, (run.after.position, index));
@@ -88,5 +93,18 @@ impl Seeking {
             _ = Cursor::at(vec![(run.log, run.after)], false).read(topic, run, &mut arrivals);
             arrivals
         })
+    }
+
+    fn skips(&self, cursor: &Cursor) -> Heads {
+        let start = |(log, &(before, index)): (&LogId, &(u64, u64))| {
+            let position = match ((before + self.sought).checked_sub(index), self.ends.get(log)) {
+                (None, _) => PAST_THE_END,
+                // Another log has some of the chunks in between, so this one may have the sought one earlier.
+                (Some(guess), Some(&end)) if guess >= end => before.midpoint(end).max(before + 1).min(end),
+                (Some(guess), _) => guess,
+            };
+            (position > cursor.position(*log)).then_some((*log, Head { position, ..Head::START }))
+        };
+        self.landmarks.iter().filter_map(start).collect()
     }
 }

@@ -141,6 +141,27 @@ fn a_range_of_an_upload_that_changed_relay_costs_one_chunk_more() {
 }
 
 #[test]
+fn a_range_of_an_upload_that_left_a_relay_and_came_back_costs_only_a_few_guesses() {
+    for first in [95, 75, 40] {
+        let ((mut world, [ann, bob], board), content) = (pair(10), content(100 * CHUNK));
+        world.narrow(bob, 1_000, 1_000);
+        let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
+        for (share, seat) in [(0.3, 3), (0.5, 1)] {
+            await_share(&mut world, bob, board, blob, share);
+            move_to(&mut world, bob, relay(seat));
+        }
+        world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
+        world.settle();
+        let (received, range) = (meter(&mut world, blob_bytes_to(ann)), first * CHUNK..(first + 2) * CHUNK);
+        assert!(
+            world.read_range(ann, board, blob, range.start as u64..range.end as u64).unwrap()
+                == content[range]
+        );
+        assert!(received.get() / CHUNK < 16, "{} chunks were fetched", received.get() / CHUNK);
+    }
+}
+
+#[test]
 fn repeats_in_a_second_log_do_not_make_the_whole_fetch_a_range_again() {
     let ((mut world, [ann, bob], board), content) = (pair(9), content(40 * CHUNK));
     let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
