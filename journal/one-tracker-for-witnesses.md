@@ -54,6 +54,7 @@ A witness waits for the disk so that it can confirm records. The fourth need onl
 ## Costs
 
 - A sync that has heard a claim from a relay that then goes down, with a second one down, waits until one of them is back or the board is opened again.
+  `a_sync_ends_with_two_relays_down_although_one_of_them_had_claimed_more` shows that with an edit that nobody has saved, and is expected to fail. Its device gets the same answers as that of `a_sync_that_a_partition_interrupts_has_an_edit_that_a_liar_and_one_other_relay_saved`, where the edit is saved and the sync must wait. No device can pass both, and we chose the wait over the wrong answer.
 - An open board keeps its last three to five witnesses in memory, which it used to drop after each round.
 - A device whose edits build on others' races all peers every 16 s, where that interval used to grow to 256 s.
 

@@ -13,7 +13,9 @@ use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 use super::holdings::{Answer, Holdings, Question};
 use super::prompts::Prompts;
 use super::synced::{Quorum, Reader, Reading, Tally, Verdict, Word};
-use super::timers::{ASK_EVERY, DELIVERY_WITHIN, FOURTH_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
+use super::timers::{
+    ASK_EVERY, CLAIM_CHECKED_WITHIN, DELIVERY_WITHIN, FOURTH_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN,
+};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
@@ -412,7 +414,7 @@ impl Witnesses {
         }
         // Each question makes the own relay fetch what is claimed, or else shows that it will not. The waits double.
         if let Some((_, since)) = self.claim {
-            self.plan(now + (round.began - since).max(DELIVERY_WITHIN));
+            self.plan(now + (round.began - since).clamp(DELIVERY_WITHIN, CLAIM_CHECKED_WITHIN));
         }
     }
 

@@ -61,11 +61,30 @@ fn a_sync_that_a_partition_interrupts_has_an_edit_that_a_liar_and_one_other_rela
     }
 }
 
-/// Relay 0 has lost the edit, which looks just as if relay 1 had made its head up.
+/// The device gets the same answers as in the test above, but nobody has saved the edit.
 #[test]
-fn a_board_that_is_synced_without_a_claim_says_so_until_it_has_the_records() {
+#[should_panic(expected = "it waits for the claimant")]
+fn a_sync_ends_with_two_relays_down_although_one_of_them_had_claimed_more() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(2));
+    pin(&mut world, bob, relay(1));
+    world.kill(relay(0));
+    world.run_for(Duration::from_secs(5));
+    keep_records_at(&mut world, &[1]);
+    let edit = world.set(bob, group, "key", "1");
+    world.run_for(Duration::from_secs(1));
+    assert!(!world.is_saved(edit));
+    world.destroy(bob);
+    hear_from(&mut world, ann, group, 1);
+    world.kill(relay(1));
+    let has_ended = world.run_within(Duration::from_secs(60), |world| is_synced(world, ann, group));
+    assert!(has_ended, "it waits for the claimant");
+}
+
+/// Relay 0 has lost the edit, which looks just as if relay 1 had made its head up.
+fn synced_without_a_claim() -> (World, Dev, GroupId) {
     let (mut world, [ann, ..], group) = save_at_two(1);
-    let claimant = |world: &World| world.device(ann).board_status(group.first_board()).claimed_by;
     keep_records_at(&mut world, &[1]);
     world.wipe(relay(0));
     world.start(relay(0));
@@ -73,6 +92,30 @@ fn a_board_that_is_synced_without_a_claim_says_so_until_it_has_the_records() {
     world.start(relay(1));
     world.run_for(Duration::from_secs(8));
     assert_eq!(has_when_synced(&mut world, ann, group, 5), Some(false));
+    (world, ann, group)
+}
+
+#[test]
+fn a_claim_that_has_stood_for_minutes_ends_soon_after_its_relay_gives_it_up() {
+    for stood_s in [200, 270] {
+        let (mut world, ann, group) = synced_without_a_claim();
+        let claimant = |world: &World| world.device(ann).board_status(group.first_board()).claimed_by;
+        // The simulator's devices check idle boards far more often than real ones.
+        world.device_config.idle_check_every = Duration::from_secs(600);
+        world.restart(ann);
+        world.run_for(Duration::from_secs(stood_s));
+        assert_eq!(claimant(&world), Some(relay(1)));
+        world.kill(relay(1));
+        world.wipe(relay(1));
+        world.start(relay(1));
+        assert!(world.run_within(Duration::from_secs(45), |world| claimant(world).is_none()), "it stands");
+    }
+}
+
+#[test]
+fn a_board_that_is_synced_without_a_claim_says_so_until_it_has_the_records() {
+    let (mut world, ann, group) = synced_without_a_claim();
+    let claimant = |world: &World| world.device(ann).board_status(group.first_board()).claimed_by;
     let questions = meter(&mut world, move |packet| {
         matches!(request_from(packet, ann), Some(Request::AskWitnesses { topic: Topic::Board(_), .. })).into()
     });
