@@ -376,6 +376,8 @@ pub enum ToDevice {
     Map(Box<SignedMap>),
     /// Answers [`Request::Resubscribe`].
     Unchanged(Vec<StateDigest>),
+    /// Overtakes a large `Run` of this board, which waits for room on the line.
+    Queued(BoardId),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -86,12 +86,15 @@ impl<D: Document> Board<D> {
         begins
     }
 
+    /// Whether the witnesses of the last sync have agreed.
+    pub fn is_witnessed(&self) -> bool {
+        self.witnesses.is_synced
+    }
+
     /// Witnesses overtake the records that are on their way, and so show whether the device is behind.
     pub fn handle_slow_run<S: Store>(&mut self, context: &mut Context<S>) {
-        if self.witnesses.is_synced {
-            self.witnesses.ask_by(context.now());
-            context.agenda.touch(self.feed.topic);
-        }
+        self.witnesses.ask_by(context.now());
+        context.agenda.touch(self.feed.topic);
     }
 
     /// `is_complete` says that all which is read is merged.

@@ -41,16 +41,21 @@ impl<S: Store, D: Document> Device<S, D> {
             let message = match message {
                 Ok(ToDevice::Part(_)) if is_assembled => Err(Malformed("a part lies within a part".into())),
                 Ok(ToDevice::Part(part)) => {
-                    let now = context.clock.now;
-                    let slow =
-                        context.carrier.slow_runs.handle_part(&part, |id| self.boards.contains_key(id), now);
+                    let (slow_runs, now) = (&mut context.carrier.slow_runs, context.clock.now);
+                    slow_runs.handle_part(&part, |id| self.boards.contains_key(id), now);
+                    let can_ask =
+                        |id: &_| part.is_bulk && self.boards.get(id).is_some_and(Board::is_witnessed);
+                    let slow = slow_runs.take_slow(can_ask, now);
                     if let Some(board) = slow.and_then(|id| self.boards.get_mut(&id)) {
                         board.handle_slow_run(context);
                     }
                     match context.carrier.handle_part(&mut context.link, connection, part, context.clock.now)
                     {
                         Ok(whole) => {
-                            whole.iter().for_each(|whole| self.handle_messages(connection, whole, true));
+                            if let Some(whole) = whole {
+                                context.carrier.slow_runs.handle_whole(&whole);
+                                self.handle_messages(connection, &whole, true);
+                            }
                             continue;
                         }
                         Err(error) => Err(error),
@@ -257,6 +262,11 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Took(took) => {
                 core.context.carrier.handle_took(took, core.context.clock.now);
                 self.outbox.handle_took(&mut core.context);
+            }
+            ToDevice::Queued(board) => {
+                if self.boards.contains_key(&board) {
+                    core.context.carrier.slow_runs.handle_queued(board, core.context.clock.now);
+                }
             }
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::News(news) => self.handle_news(&news),

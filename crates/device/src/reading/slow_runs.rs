@@ -1,7 +1,7 @@
 //! Noticing live records that a slow line holds up. They come in order, so no gap shows that the device is behind.
 
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::parts::Part;
+use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Part};
 use tessellate_wire::{BoardId, Time};
 
 use super::timers::SLOW_RUN_AFTER;
@@ -9,35 +9,65 @@ use crate::timers::NEXT_PART_WITHIN;
 
 #[derive(Default)]
 pub(crate) struct SlowRuns {
-    /// The boards whose runs have come as bulk since the line was last idle. Each has the time of its first part,
-    /// until it is reported.
-    boards: Vec<(BoardId, Option<Time>)>,
-    part_at: Time,
+    /// The open boards whose runs have been bulk since the line was last idle.
+    boards: Vec<Awaited>,
+    busy_at: Time,
+}
+
+struct Awaited {
+    board: BoardId,
+    /// Until it is reported.
+    since: Option<Time>,
+    /// How many large runs the gateway has announced and not delivered. One of release 0.6 announces none.
+    queued: usize,
 }
 
 impl SlowRuns {
-    /// Returns an open board whose records have been arriving for a while, once for each spell of bulk.
-    pub fn handle_part(
-        &mut self,
-        part: &Part,
-        is_open: impl Fn(&BoardId) -> bool,
-        now: Time,
-    ) -> Option<BoardId> {
-        if !part.is_bulk {
-            return None;
+    pub fn handle_queued(&mut self, board: BoardId, now: Time) {
+        self.note_busy(true, now);
+        let awaited = self.awaited(board, now);
+        awaited.since.get_or_insert(now);
+        awaited.queued += 1;
+    }
+
+    pub fn handle_part(&mut self, part: &Part, is_open: impl Fn(&BoardId) -> bool, now: Time) {
+        if part.is_bulk {
+            self.note_busy(part.is_first, now);
+            if part.is_first
+                && let Some(board) = ToDevice::board_of_run(&part.bytes).filter(is_open)
+            {
+                self.awaited(board, now);
+            }
         }
-        let was_idle = now - std::mem::replace(&mut self.part_at, now) > NEXT_PART_WITHIN;
-        if was_idle && part.is_first {
+    }
+
+    /// Takes the messages that a part has completed.
+    pub fn handle_whole(&mut self, whole: &[u8]) {
+        let board = ToDevice::board_of_run(whole).filter(|_| whole.len() > ONE_FLIGHT_BYTES);
+        if let Some(awaited) = self.boards.iter_mut().find(|it| Some(it.board) == board && it.queued > 0) {
+            awaited.queued -= 1;
+            awaited.since.take_if(|_| awaited.queued == 0);
+        }
+    }
+
+    /// A board whose records have been on their way for a while, once it `can_ask` how many there are.
+    pub fn take_slow(&mut self, can_ask: impl Fn(&BoardId) -> bool, now: Time) -> Option<BoardId> {
+        self.boards.iter_mut().find_map(|Awaited { board, since, .. }| {
+            since.take_if(|at| now - *at >= SLOW_RUN_AFTER && can_ask(board)).map(|_| *board)
+        })
+    }
+
+    fn note_busy(&mut self, begins_message: bool, now: Time) {
+        if now - std::mem::replace(&mut self.busy_at, now) > NEXT_PART_WITHIN && begins_message {
             self.boards = Vec::new();
         }
-        if part.is_first
-            && let Some(board) = ToDevice::board_of_run(&part.bytes).filter(is_open)
-            && self.boards.iter().all(|(known, _)| *known != board)
-        {
-            self.boards.push((board, Some(now)));
-        }
-        self.boards
-            .iter_mut()
-            .find_map(|(board, since)| since.take_if(|at| now - *at >= SLOW_RUN_AFTER).map(|_| *board))
+    }
+
+    fn awaited(&mut self, board: BoardId, now: Time) -> &mut Awaited {
+        let index = self.boards.iter().position(|it| it.board == board).unwrap_or_else(|| {
+            self.boards.push(Awaited { board, since: Some(now), queued: 0 });
+            self.boards.len() - 1
+        });
+        &mut self.boards[index]
     }
 }

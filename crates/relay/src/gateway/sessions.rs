@@ -278,6 +278,10 @@ impl Sessions {
                 Some(topic) => sender.append(topic, message, now),
                 None => sender.push(None, message.clone(), now),
             }
+            // Nothing else shows the device that it is behind while other bulk has the line.
+            if let Some(Topic::Board(board)) = topic.filter(|_| message.len() > ONE_FLIGHT_BYTES) {
+                session.enqueue(&encode(&ToDevice::Queued(board)).into());
+            }
             pace = Pace::Bulk;
         } else {
             session.enqueue(message);
