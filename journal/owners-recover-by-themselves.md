@@ -91,3 +91,4 @@ It costs an edit up to 0.5 s while waits are long, and for some seconds after. I
 
 An overloaded run with a move once ended with devices that lacked saved edits. We moved half of a relay's shards at five times the edits, on 0.003 of a processor.
 In four seeds, devices lacked 480 to 934 of 1,500 edits when the typing ended, and none 20 s later. So they were late, and not lost. The script now ends with such a move.
+The run on real processes [reported nothing either](moves-without-a-restart.md#under-faults) once it had time to come to rest, so this is no longer listed as a wrong answer.

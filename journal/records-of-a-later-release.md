@@ -20,5 +20,7 @@ The record stays among the waiting ones, which are stored, so an upgrade merges 
 
 A device that lacks a feature cannot check a relay's own kind of record, so a lying relay can keep a board unsynced for it until it is upgraded.
 Witnesses that sign for features do not help there, since the feature really is on. They did end [the skipping of a removed writer's record](bugs/hidden-feature-skips-a-record.md).
+Its test has the same two bytes in the same log as `a_device_that_lacks_a_feature_waits_for_any_later_record_until_it_is_upgraded`, which wants the wait, so no device can pass both.
+The way out is a promise that no later release puts content in a record which no member has signed. Such a record would then hold up only snapshots, and syncs in which a removed writer's edit waits. We did not build that, since it binds every later release to spare a stall that an upgrade ends.
 
 The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. The simulator has one release's code, so it is `scripts/mixed-releases` that merges a real later payload after an upgrade.

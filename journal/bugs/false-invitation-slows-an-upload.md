@@ -8,3 +8,4 @@ We first suspected the witnesses, since the liar also claimed records that nobod
 **Fix.** That move waits while the device is uploading, unless a sync waits for the answer or the relay gives none. So a relay that does hide a Welcome can now do that until an upload ends.
 
 `a_false_invitation_moves_no_device_that_is_uploading` shows it.
+`so_does_a_newcomer_that_is_uploading` shows the price, and is expected to fail.

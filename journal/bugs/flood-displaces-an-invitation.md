@@ -11,3 +11,4 @@ Dropping the invitations of whoever sent most fails because a user can make any 
 **Test.** `a_flood_of_false_invitations_loses_none_that_waits_for_its_commit`.
 
 **Cost.** About 50 bytes on disk for each parked invitation, for 30 days. Under a flood a genuine one waits ten minutes for every 6,000 that are parked.
+`false_invitations_that_came_before_a_true_one_do_not_delay_it` shows that, and is expected to fail.

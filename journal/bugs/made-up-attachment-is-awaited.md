@@ -21,3 +21,4 @@ An id that the board names is still waited for, even a wrong one. That part [can
 **Tests.** `an_id_that_nobody_has_made_is_no_attachment` and the three after it, in `crates/sim/tests/edits/swapped_blobs.rs`.
 
 **Cost.** One round of witnesses and at most one search of the board, for an attachment that is 30 s late. An app that gets an id by another way, from an author who is offline, must now try again.
+`an_attachment_of_an_offline_author_is_waited_for_although_the_board_does_not_name_it` shows that, and is expected to fail.

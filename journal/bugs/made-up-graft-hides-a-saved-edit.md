@@ -23,6 +23,7 @@ Two rules keep honest grafts from stalling a reader. A relay starts its readers 
 
 **What it costs.** The records of a rootless graft stay untrimmed until writers at a relay with the story's start have covered them.
 A graft that an earlier release has already skipped, or put in a snapshot, is trusted as before.
+`nor_can_it_to_a_device_that_believed_it_before_its_upgrade` shows the first case, and is expected to fail. An upgrade could take every graft out of its cursors, so that they are read again by today's rules. We did not build that, since it leaves the second case: a head that writers have confirmed looks the same whether or not they read the records under it.
 
 **Tests.** `tests/edits/grafts.rs`. The planted bugs are `graft-proves-its-start` and `snapshot-covers-a-rootless-graft`.
 

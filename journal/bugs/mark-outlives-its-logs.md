@@ -21,5 +21,6 @@ A witness names them if the board has at most five logs, or up to 64 in a routin
 | Believe any two witnesses | A relay that merely lacks a new log would make its devices load the snapshot in every round. |
 
 **What remains.** The step back in the first seed is needless, since the answer was older than the snapshot. It costs a few failed rounds and one or two more downloads.
+We could not make that show on the code of 0.7. In `a_reader_whose_witnesses_are_older_than_its_snapshot_loads_that_once`, and in four more worlds, the reader loaded it once.
 
 **Test.** `a_reader_that_has_stepped_back_in_a_retired_log_loads_the_snapshot_again`, and the planted bug `keep-a-mark-without-its-logs`.

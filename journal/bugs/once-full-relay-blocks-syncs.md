@@ -24,5 +24,6 @@ The heads were at first only in memory, so a node that had restarted still waite
 Leaving older heads in it would have let the node call a board complete without a later edit that it had turned away.
 
 **What remains.** A node that has spent that share, and restarts before it has room, waits for a third peer as before. A disk with no room cannot remember offers without end, and forgetting them gives a wrong answer.
+`so_it_does_after_a_restart_that_follows_thirty_thousand_offers` shows that, and is expected to fail.
 
 **Tests.** `so_it_does_after_a_restart` and `a_restarted_relay_remembers_the_last_edit_that_it_turned_away`, in `full_disks.rs`.

@@ -200,6 +200,15 @@ impl World {
         disk.write([(key, Some(value))].into()).expect("it can be written");
     }
 
+    /// Takes a row that an earlier release did not write off the disk of a device that is down.
+    pub fn forget_row(&mut self, device: Dev, key: Vec<u8>) {
+        let disk = &mut self.handsets[device.0].disk;
+        disk.is_at_hand(&key);
+        disk.finish_load();
+        assert!(disk.get(&key).expect("it can be read").is_some(), "there is no such row");
+        disk.write([(key, None)].into()).expect("it can be written");
+    }
+
     /// Ends every fault but tampering, and starts all that is down.
     pub fn end_faults(&mut self) {
         self.heal();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
@@ -272,6 +273,40 @@ fn so_it_does_after_a_restart() {
     world.kill(relay(0));
     world.start(relay(0));
     assert_first_relay_bears_witness(world, bob, group);
+}
+
+/// It has no room left to note how far the offers of Ann's edit reached.
+#[test]
+#[should_panic(expected = "the board stayed unsynced")]
+fn so_it_does_after_a_restart_that_follows_thirty_thousand_offers() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    let other = world.group_of(ann, &[]);
+    move_to(&mut world, ann, relay(4));
+    world.distrust(relay(4));
+    set_full(&mut world, 0, group, true);
+    for number in 0..30_000 {
+        let (log, records) = (LogId { relay: relay(4), run: 1 }, Records::one(b"x"));
+        let topic = tessellate_wire::Topic::Board(tessellate_sim::nth_board(other, number));
+        crate::liars::tell_in(
+            &mut world,
+            relay(0),
+            topic,
+            Run { log, after: Head::START, records },
+            Vec::new(),
+        );
+        world.run_for(Duration::from_micros(200));
+    }
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(3));
+    assert!(world.is_saved(edit));
+    world.kill(ann);
+    [3, 4, 0].into_iter().for_each(|seat| world.kill(relay(seat)));
+    world.start(relay(0));
+    assert!(
+        crate::synced::has_when_synced(&mut world, bob, group, 30).is_some(),
+        "the board stayed unsynced"
+    );
 }
 
 /// Its two peers have the first edit that it turned away, and only the dead relays have the second.

@@ -112,6 +112,23 @@ fn a_liar_cannot_pass_off_its_shorter_story_as_trimmed() {
     assert_eq!(claimant_of_a_sync(&mut world, bob, group), None);
 }
 
+/// Release 0.5 stored the same cursor, and no row of rootless grafts.
+#[test]
+#[should_panic(expected = "it takes the graft's start for read")]
+fn nor_can_it_to_a_device_that_believed_it_before_its_upgrade() {
+    let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
+    let (log, end) = liars_log_at(&mut world, 0, group);
+    move_to(&mut world, bob, relay(4));
+    name_to_devices(&mut world, (log.graft(&end.hash), end));
+    heal_but_for_records(&mut world);
+    assert_eq!(claimant_of_a_sync(&mut world, bob, group), Some(relay(0)));
+    world.run_for(Duration::from_secs(10));
+    world.kill(bob);
+    world.forget_row(bob, [&b"Y"[..], &Topic::Board(group.first_board()).key(), &[0; 8]].concat());
+    world.start(bob);
+    assert!(claimant_of_a_sync(&mut world, bob, group).is_some(), "it takes the graft's start for read");
+}
+
 #[test]
 fn no_snapshot_covers_a_made_up_graft_that_honest_relays_have_taken() {
     let (mut world, bob, group) = with_a_saved_edit_under_a_trim();

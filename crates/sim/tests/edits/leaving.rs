@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{Denial, EpochReply};
 use tessellate_wire::{GroupId, RelayId, Topic};
 
@@ -89,10 +89,27 @@ fn a_relay_that_brings_no_third_receipt_is_left_without_being_sent_the_edit_once
 
 #[test]
 fn a_newcomer_whose_relay_hides_its_welcome_joins_within_twenty_seconds() {
+    assert!(joins_although_its_welcome_is_hidden(|_, _| {}));
+}
+
+/// A move would set the upload back, and anyone can send a false invitation.
+#[test]
+#[should_panic(expected = "it waits for its upload")]
+fn so_does_a_newcomer_that_is_uploading() {
+    let upload = |world: &mut World, bob| {
+        let board = world.group_of(bob, &[]).first_board();
+        world.narrow(bob, 64, 500);
+        world.attach_in_pieces(bob, board, &[7; 900_000], 100_000).unwrap();
+    };
+    assert!(joins_although_its_welcome_is_hidden(upload), "it waits for its upload");
+}
+
+fn joins_although_its_welcome_is_hidden(prepare: fn(&mut World, Dev)) -> bool {
     let mut world = World::new(5);
     let ([ann], group) = team(&mut world);
     let [bob] = world.add_users();
     move_to(&mut world, bob, relay(4));
+    prepare(&mut world, bob);
     world.run_for(ms(5_000));
     world.distrust(relay(4));
     world.tamper(move |packet| {
@@ -104,7 +121,40 @@ fn a_newcomer_whose_relay_hides_its_welcome_joins_within_twenty_seconds() {
         Fate::Deliver
     });
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
-    assert!(world.run_within(Duration::from_secs(20), |world| world.is_member(bob, group)));
+    world.run_within(Duration::from_secs(20), |world| world.is_member(bob, group))
+}
+
+#[test]
+#[should_panic(expected = "the lie holds the device")]
+fn a_relay_that_drops_edits_gains_no_time_by_calling_itself_and_another_busy() {
+    let stay_with = |seed, is_excused| {
+        let mut world = World::new(seed);
+        let ([ann], group) = team(&mut world);
+        world.run_for(Duration::from_secs(30));
+        world.distrust(relay(0));
+        world.tamper(move |packet| match &mut packet.message {
+            Message::ToRelay(ToRelay::Request(Request::Submit { .. }))
+                if packet.to.relay() == Some(relay(0)) =>
+            {
+                Fate::Drop
+            }
+            Message::ToDevice(ToDevice::Pong(pong))
+                if is_excused && packet.from.relay() == Some(relay(0)) =>
+            {
+                pong.busy.insert(relay(1));
+                let excuse = Packet { message: Message::ToDevice(ToDevice::Congested), ..packet.clone() };
+                Fate::Replace(vec![packet.clone(), excuse])
+            }
+            _ => Fate::Deliver,
+        });
+        world.run_for(Duration::from_secs(5));
+        world.set(ann, group, "key", "1");
+        stay(&mut world, ann, relay(0))
+    };
+    for seed in 0..64 {
+        let [silent, excused] = [false, true].map(|is_excused| stay_with(seed, is_excused));
+        assert!(excused < silent + ms(5_000), "the lie holds the device for {excused:?}, not {silent:?}");
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod at_the_limits;
 mod blobs;
 mod buckets;
 mod busy_relays;
+mod catching_up;
 mod circles;
 mod claims;
 mod collapse;

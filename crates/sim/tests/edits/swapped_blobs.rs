@@ -223,6 +223,17 @@ fn an_attachment_that_was_unheard_of_comes_once_its_author_is_online() {
     assert_eq!(outcome_within(&mut world, ann, group, blob, 60), Some(Ok(vec![7])));
 }
 
+/// The reader cannot tell it from an id that nobody has made.
+#[test]
+#[should_panic(expected = "it is called unavailable")]
+fn an_attachment_of_an_offline_author_is_waited_for_although_the_board_does_not_name_it() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
+    assert!(outcome_within(&mut world, ann, group, blob, 60).is_none(), "it is called unavailable");
+}
+
 #[test]
 fn an_id_is_waited_for_while_the_board_names_it_or_most_relays_are_down() {
     let mut world = World::new(6);

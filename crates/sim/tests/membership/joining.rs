@@ -258,8 +258,11 @@ fn a_minority_that_is_behind_cannot_say_that_a_user_or_a_seat_does_not_exist() {
 }
 
 fn flood(world: &mut World, bob: Dev, invitations: usize) {
+    flood_from(world, bob, invitations, Rng::seed_from_u64(1));
+}
+
+fn flood_from(world: &mut World, bob: Dev, invitations: usize, mut rng: Rng) {
     let inbox = Topic::Inbox(world.user(bob));
-    let mut rng = Rng::seed_from_u64(1);
     let key = SecretKey::generate(&mut rng);
     let (author, stream) = (DeviceId(key.public().0), StreamId([0; 8]));
     let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
@@ -355,4 +358,33 @@ fn relays_keep_a_welcome_for_as_long_as_one_of_its_seats() {
     assert_eq!(welcomes(&mut world), before);
     world.start(late);
     world.run_until("it has joined", |world| world.is_member(late, group));
+}
+
+/// Displaced invitations get their next turns in order.
+#[test]
+#[should_panic(expected = "it waits behind the false ones")]
+fn false_invitations_that_came_before_a_true_one_do_not_delay_it() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.tamper(move |packet| match (packet.from == bob.into(), epoch_request(packet)) {
+        (true, Some(_)) | (_, Some(EpochRequest::Accept { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    flood_from(&mut world, bob, 18_000, Rng::seed_from_u64(2));
+    let change = world.change(ann, group, world.adding(&[bob]));
+    world.run_until("Bob is invited", |world| world.group(bob, group).is_some());
+    world.run_for(seconds(15));
+    world.isolate(bob);
+    flood(&mut world, bob, 12_000);
+    world.run_for(seconds(1));
+    world.kill(bob);
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
+    world.heal();
+    world.start(bob);
+    assert!(
+        world.run_within(seconds(30), |world| world.is_member(bob, group)),
+        "it waits behind the false ones"
+    );
 }
