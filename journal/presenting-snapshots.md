@@ -56,4 +56,4 @@ A space of 80 boards with an absent writer took over 15 s when four boards were 
 
 - Seeds 27 and 120 stalled an add for a minute, since a liar's stories kept each fold from ending. A board with such stories keeps the old limit of 10 s. Its liar could hand out the records anyway.
 - Until the feature is on, nothing is presented: a relay that went back to release 0.6 would find no room in its row for the confirmation. An absent writer then still leaks, and the seeds excuse that alone.
-- A removal never waits. An add or a link that it would overtake is refused, unless the removal takes it back and the device knows of no deleted content. That newcomer is a member for a moment. No script shows a leak in it.
+- A removal never waits. An add or a link that it would overtake is refused, so that [no longer fails open](bugs/add-before-removal-skips-renewal.md).

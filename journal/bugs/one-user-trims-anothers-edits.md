@@ -6,6 +6,10 @@ A model tester found it in the change that [keeps things hidden](../presenting-s
 
 **Fix.** Each presentation that no confirmed snapshot covers counts again, with its own author and epoch.
 
-**What stays.** Cy must sign, but cannot compute the second snapshot again, since it hides Cy's records too. If Cy runs 0.6, it reads nothing until it is upgraded or made a viewer.
+**Later.** Cy had to sign, but could not compute the second snapshot again, since that hid Cy's records too. A replaced presentation now stays in force while a writer is among its users, so Cy folds from the first one.
+Relays keep three such blobs at most, outside the quota. The earliest matters most, since its writers must sign every later snapshot. A writer of a fifth share still starts from a later one, and so does any at a relay that lacks the blob.
+The tests are `a_newcomer_checks_what_later_shares_have_made_of_its_edits` and `a_snapshot_that_is_kept_for_a_writer_reaches_no_later_guest`.
+
+**What stays.** If Cy runs 0.6, it reads nothing until it is upgraded or made a viewer.
 
 **Test.** `a_second_share_gets_no_writers_edits_trimmed_on_one_users_fold`.

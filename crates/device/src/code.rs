@@ -188,6 +188,7 @@ impl From<&Refusal> for Code {
             Refusal::Quota(_) => Code::Quota,
             Refusal::DiskFull => Code::RelayFull,
             Refusal::UserBlocked => Code::Blocked,
+            Refusal::AwaitsRenewal => Code::AwaitsMember,
             Refusal::Gone => Code::NotFound,
         }
     }

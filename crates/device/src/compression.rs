@@ -1,6 +1,8 @@
 //! DEFLATE (RFC 1951) for large content, before it is encrypted.
 
-use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::deflate::core::{
+    CompressorOxide, TDEFLFlush, compress_to_output, create_comp_flags_from_zip_params,
+};
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use rand::RngExt;
 use tessellate_wire::Rng;
@@ -15,12 +17,27 @@ const LEAST_BLUR_BYTES: usize = 256;
 
 /// Pads what would expand by more than readers allow.
 pub(crate) fn compress(content: &[u8], level: u8) -> Vec<u8> {
-    let mut compressed = compress_to_vec(content, level);
+    compress_apart(content, &[], level)
+}
+
+/// The same, in parts that end at these rising offsets. No part's size depends on what another holds.
+pub(crate) fn compress_apart(content: &[u8], ends: &[usize], level: u8) -> Vec<u8> {
+    let mut compressor = CompressorOxide::new(create_comp_flags_from_zip_params(level.into(), 0, 0));
+    let (mut compressed, mut start) = (Vec::new(), 0);
+    let parts = ends.iter().filter(|_| level > 0).map(|end| (*end, TDEFLFlush::Full));
+    for (end, flush) in parts.chain([(content.len(), TDEFLFlush::Finish)]) {
+        let part = &content[std::mem::replace(&mut start, end)..end];
+        let (_, taken) = compress_to_output(&mut compressor, part, flush, |bytes| {
+            compressed.extend_from_slice(bytes);
+            true
+        });
+        assert_eq!(taken, part.len(), "the output takes everything");
+    }
     compressed.resize(compressed.len().max(content.len().div_ceil(MAX_RATIO)), 0);
     compressed
 }
 
-/// Pads by chance what holds several authors' text, since its size shows how much of that is alike.
+/// Pads by chance what is made again and again, since its size shows how much of one author's text is alike.
 pub(crate) fn blur_size(mut compressed: Vec<u8>, level: u8, rng: &mut Rng) -> Vec<u8> {
     if level == 0 {
         return compressed;
@@ -39,6 +56,8 @@ pub(crate) fn expand(compressed: &[u8]) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use miniz_oxide::deflate::compress_to_vec;
+
     use super::*;
 
     #[test]
@@ -66,7 +85,7 @@ mod tests {
         assert!(right_guesses_told(1) < 130);
     }
 
-    /// A known issue: padding only makes a guess cost more snapshots.
+    /// A known issue: within one author's text, padding only makes a guess cost more snapshots.
     #[test]
     #[should_panic(expected = "sizes tell")]
     fn nor_do_a_few_hundred_sizes() {

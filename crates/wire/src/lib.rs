@@ -11,6 +11,7 @@ pub mod charter;
 pub mod chooser;
 pub mod codec;
 pub mod crypto;
+pub mod deletion;
 pub mod device;
 pub mod dormant;
 pub mod epoch;

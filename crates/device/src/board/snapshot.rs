@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::size_of;
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::release::Features;
@@ -10,8 +11,9 @@ use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Set, Topic, decode, encod
 
 use super::replica::{Fragments, Pending, StreamKey};
 use crate::blob::{self, Availability};
-use crate::compression::{compress, expand};
+use crate::compression::{compress_apart, expand};
 use crate::context::{Context, Core, Errand};
+use crate::document::outline;
 use crate::membership::Role;
 use crate::reading::cursor::Cursor;
 use crate::reading::renaming::Renaming;
@@ -88,7 +90,9 @@ impl Purpose {
 
 impl Snapshot {
     pub fn encode(&self, compression_level: u8) -> Bytes {
-        [&[VERSION], &compress(&encode(self), compression_level)[..]].concat().into()
+        let start = size_of(&(&self.covers, &self.streams, &self.pending, &self.state)) - self.state.len();
+        let ends = Vec::from_iter(outline::client_ends(&self.state).into_iter().map(|end| start + end));
+        [&[VERSION], &compress_apart(&encode(self), &ends, compression_level)[..]].concat().into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Snapshot> {
@@ -219,6 +223,32 @@ mod tests {
             assert_eq!(hex::encode(fold(&mut updates)), hex::encode(&state));
             assert_eq!(fold(&mut vec![state.clone()]), state);
         }
+    }
+
+    /// Each text is by a client of its own.
+    fn snapshot_of(texts: [&str; 2]) -> Snapshot {
+        use yrs::{Text, Transact};
+        let typed = texts.iter().zip(1..).map(|(text, client)| {
+            let doc = yrs::Doc::with_client_id(client);
+            let root = doc.get_or_insert_text("text");
+            let mut transaction = doc.transact_mut();
+            root.push(&mut transaction, text);
+            Bytes::from(transaction.encode_update_v1())
+        });
+        let (covers, streams, pending, retired, fragments) = Default::default();
+        Snapshot { covers, streams, pending, state: fold(&mut typed.collect()), retired, fragments }
+    }
+
+    #[test]
+    fn a_guess_takes_the_same_room_whatever_another_author_has_written() {
+        let [one, other] = ["73914628", "50285137"].map(|code| format!("the code is {code}. ").repeat(9));
+        let size = |secret: &str, guess: &str| {
+            let snapshot = snapshot_of([secret, guess]);
+            assert_eq!(Snapshot::decode(&snapshot.encode(2)).unwrap().digest(), snapshot.digest());
+            snapshot.encode(2).len()
+        };
+        assert!(size(&one, &one) < one.len());
+        assert_eq!(size(&one, &one) + size(&other, &other), size(&one, &other) + size(&other, &one));
     }
 
     #[test]

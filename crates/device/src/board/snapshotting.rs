@@ -20,8 +20,9 @@ use super::residue::all_writers_sign;
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, can_present, is_admin, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
-use crate::compression::{blur_size, compress};
+use crate::compression::{blur_size, compress_apart};
 use crate::context::Core;
+use crate::document::outline::client_ends;
 use crate::outbox::Outbox;
 use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
@@ -200,7 +201,8 @@ impl Snapshotting {
         content: &mut Content<D>,
     ) {
         let Some(blob) = self.draft.as_ref().map(|draft| draft.notice.blob) else { return };
-        let fresh = compress(&content.state.encode(), core.context.config.compression_level).len()
+        let state = content.state.encode();
+        let fresh = compress_apart(&state, &client_ends(&state), core.context.config.compression_level).len()
             + size_of(&content.replica.assemblies.all)
             + size_of(&content.replica.pending)
             + size_of(&content.replica.streams);

@@ -17,6 +17,13 @@ pub(crate) fn check(update: &[u8]) -> Result<(), BadUpdate> {
     outline(update, |_| {})
 }
 
+/// The offset at which each client's blocks end, as far as the update is well formed.
+pub(crate) fn client_ends(update: &[u8]) -> Vec<usize> {
+    let mut ends = Vec::new();
+    _ = Reader::new(update).skip_clients(|left| ends.push(update.len() - left));
+    ends
+}
+
 pub(crate) fn outline(update: &[u8], mut visit: impl FnMut(Part)) -> Result<(), BadUpdate> {
     let (mut reader, mut run) = (Reader::new(update), None::<Ids>);
     reader.update(|piece| {

@@ -89,6 +89,11 @@ impl<'a> Reader<'a> {
         self.id_set(|ids| visit(Piece::Deletion(ids)))
     }
 
+    /// Tells how many bytes are left after each client's blocks.
+    pub fn skip_clients(&mut self, mut visit: impl FnMut(usize)) -> Checked {
+        self.each_client(|reader| reader.blocks(&mut |_| ()).inspect(|_| visit(reader.rest.len())))
+    }
+
     pub fn state_vector(&mut self) -> Checked<Vec<Ids>> {
         let ends = (0..self.number()?).map(|_| self.id());
         ends.map(|end| end.map(|Id { client, clock }| Ids { client, start: 0, end: clock })).collect()

@@ -19,7 +19,7 @@ use tessellate_wire::{
 
 use super::exchange::Exchange;
 use super::listed::Listed;
-use super::timers::{AFTER_HINT, DELIVERY_WITHIN, FORGOTTEN_AFTER, LONGEST_AFTER_HINT};
+use super::timers::{AFTER_HINT, DELIVERY_WITHIN, FORGOTTEN_AFTER, LONGEST_AFTER_HINT, STRAGGLERS_WITHIN};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
@@ -78,6 +78,18 @@ struct Round {
     pages: u32,
     /// Those that have more to list, and when to ask for that.
     unfinished: (RelaySet, Time),
+    /// For a share, which must hear of a board that only two relays hold.
+    canvass: Option<Canvass>,
+}
+
+/// All relays in reach are asked.
+#[derive(Default)]
+struct Canvass {
+    answered: RelaySet,
+    /// One of those has listed a board, which counts as real once a second lists it too.
+    has_listing: bool,
+    /// Known once one that is not behind has answered.
+    ends_at: Option<Time>,
 }
 
 struct Question {
@@ -127,9 +139,15 @@ impl Lists {
     }
 
     pub fn ask_others<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
-        self.by_group.entry(group).or_default().round =
-            Some(Round { since: self.serial, ..Round::default() });
+        self.by_group.entry(group).or_default().begin_round(self.serial);
         context.agenda.touch(Topic::Group(group));
+    }
+
+    /// The same, but one answer will not do.
+    pub fn ask_all_others<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
+        self.by_group.entry(group).or_default().round =
+            Some(Round { canvass: Some(Canvass::default()), ..Round::default() });
+        self.ask_others(context, group);
     }
 
     pub fn handle_hint<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
@@ -148,7 +166,9 @@ impl Lists {
         self.questions.retain(|_, question| !question.groups.iter().all(|known| is_void(&known.group)));
         for (group, list) in self.by_group.iter_mut().filter(|(group, _)| is_void(group)) {
             list.own.iter_mut().for_each(|(_, exchange)| *exchange = Exchange::default());
-            list.round.iter_mut().for_each(|round| *round = Round::default());
+            if list.round.is_some() {
+                list.begin_round(0);
+            }
             context.agenda.touch(Topic::Group(*group));
         }
     }
@@ -206,11 +226,16 @@ impl Lists {
         }
         if is_watched && list.marks.is_some() {
             if list.next_round.take_if(|at| *at <= context.now()).is_some() {
-                list.round = Some(Round { since: self.serial, ..Round::default() });
+                list.begin_round(self.serial);
             }
             let (now, wait) = (context.now(), context.config.idle_check_every * 2 / 3);
             let at = *list.next_round.get_or_insert_with(|| now + jittered(wait, &mut context.rng));
             context.agenda.wake(topic, at);
+        }
+        let is_over =
+            |round: &mut Round| round.canvass.as_ref().is_some_and(|it| it.is_over(context, topic, own));
+        if list.round.take_if(is_over).is_some() {
+            context.agenda.touch(topic);
         }
         let mut relays =
             list.round.as_mut().map(|round| round.advance(context, topic, own)).unwrap_or_default();
@@ -241,6 +266,11 @@ impl Lists {
 }
 
 impl List {
+    fn begin_round(&mut self, since: u64) {
+        let canvass = self.round.take().and_then(|round| round.canvass).map(|_| Canvass::default());
+        self.round = Some(Round { since, canvass, ..Round::default() });
+    }
+
     fn mark(&self, relay: RelayId) -> Option<NewsMark> {
         self.marks.as_ref()?.by_relay[relay.index()]
     }
@@ -295,6 +325,9 @@ impl List {
     fn note_other_answer<S: Store>(&mut self, context: &Context<S>, to: &Question, page: Option<&GroupNews>) {
         let Some(round) = &mut self.round else { return };
         round.is_unanswered &= to.serial < round.since;
+        if let Some((canvass, page)) = round.canvass.as_mut().zip(page) {
+            canvass.has_listing |= page.boards.iter().any(|it| it.key != BoardKey::FIRST);
+        }
         if page.is_some_and(|page| page.has_more || to.serial < round.since) {
             round.pages += 1;
             if round.pages < MAX_PAGES {
@@ -303,10 +336,27 @@ impl List {
                 round.unfinished.0.insert(to.relay);
                 round.unfinished.1 = context.now() + wait;
             }
-        } else if to.serial >= round.since && page.is_none_or(|page| !page.is_behind) {
-            // If this relay lies, the own one does not.
-            self.round = None;
+        } else if to.serial >= round.since {
+            let is_sound = page.is_none_or(|page| !page.is_behind);
+            if let Some(canvass) = &mut round.canvass {
+                canvass.answered.insert(to.relay);
+                let soon = is_sound.then(|| context.now() + context.patience(STRAGGLERS_WITHIN));
+                canvass.ends_at = canvass.ends_at.or(soon);
+            } else if is_sound {
+                // If this relay lies, the own one does not.
+                self.round = None;
+            }
         }
+    }
+}
+
+impl Canvass {
+    /// Of any four relays, one holds each saved edit.
+    fn is_over<S: Store>(&self, context: &mut Context<S>, topic: Topic, own: RelayId) -> bool {
+        let reachable = context.reachable();
+        let has_all = own.others().all(|relay| self.answered.contains(relay) || !reachable.contains(relay));
+        let has_enough = has_all || self.answered.len() >= MAJORITY && !self.has_listing;
+        self.ends_at.is_some_and(|at| has_enough || context.is_due(topic, at))
     }
 }
 
@@ -327,7 +377,10 @@ impl Round {
                 context.report_stuck();
             }
             let others = own.others().filter(|relay| reachable.contains(*relay));
-            relays = others.sample(&mut context.rng, MAJORITY - 1).into_iter().collect();
+            relays = match self.canvass {
+                Some(_) => others.collect(),
+                None => others.sample(&mut context.rng, MAJORITY - 1).into_iter().collect(),
+            };
             (self.due, self.attempts) = (now + doubled(wait, self.attempts), self.attempts + 1);
         }
         self.is_unanswered = !relays.is_empty();

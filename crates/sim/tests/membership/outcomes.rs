@@ -253,11 +253,12 @@ fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_ad
             })) if records.iter().any(is_link) => Fate::Drop,
             _ => Fate::Deliver,
         });
-        world.isolate(ann);
         let create = |groups: &mut membership::Membership, host: &mut _| {
             groups.create_invite(host, group, Role::Editor, seconds(3600))
         };
         let (link, created) = world.act(ann, |core| core.with_membership(create)).unwrap();
+        world.run_for(seconds(2));
+        world.isolate(ann);
         world.change(ann, group, world.removing(bob));
         world.run_for(seconds(1));
         // This release would have held the link back, so the two wishes change places in the store.
@@ -275,6 +276,8 @@ fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_ad
             world.commit(cat, group, world.removing(bob));
         }
         world.heal();
+        world.run_until("Bob is out", |world| !world.is_member(bob, group));
+        world.stop_tampering();
         assert_eq!(world.await_outcome(ann, created).is_ok(), is_own);
         let joining = accept(&mut world, dan, &link);
         assert_eq!(world.await_outcome(dan, joining).is_ok(), is_own);

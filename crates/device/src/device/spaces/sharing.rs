@@ -83,8 +83,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if Lists::is_stored(&self.core.context.rows, group) {
             self.watch_space(group);
         }
+        self.spaces.checks.forget_disproofs(group);
         self.spaces.lists.ask_own(&mut self.core.context, group);
-        self.spaces.lists.ask_others(&mut self.core.context, group);
+        self.spaces.lists.ask_all_others(&mut self.core.context, group);
     }
 
     /// Returns whether the device knows which boards there are, and which of them have news.

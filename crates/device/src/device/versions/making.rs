@@ -11,9 +11,10 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Device, VersionError};
 use crate::blob::{self, MAX_BLOB_BYTES};
 use crate::board::{Board, BoardCopy};
-use crate::compression::{blur_size, compress};
+use crate::compression::{blur_size, compress_apart};
 use crate::context::{Context, Errand, Standing};
 use crate::device::boards::check_size;
+use crate::document::outline::client_ends;
 use crate::document::{Catalogue, Entry};
 use crate::outbox::{Outbox, Upload};
 use crate::rows::Table;
@@ -172,7 +173,8 @@ impl<S: Store, D: Document> Device<S, D> {
         name: Option<&str>,
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
-        let content = compress(&content, self.core.context.config.compression_level);
+        let content =
+            compress_apart(&content, &client_ends(&content), self.core.context.config.compression_level);
         let content =
             blur_size(content, self.core.context.config.compression_level, &mut self.core.context.rng);
         let version = VersionId::generate(&mut self.core.context.rng);

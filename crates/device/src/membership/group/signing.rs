@@ -77,14 +77,16 @@ impl Group {
                     return false;
                 }
                 is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
+                // The removal of the user who has yet to be added shuts out nobody by going first.
                 let is_overtaken = later()
+                    .filter(|goal| {
+                        !wish.goal.adds_whom_it_removes(goal) || context.host.knows_of_residue(self.id())
+                    })
                     .any(|goal| wish.goal.must_precede(goal, context.account.identity()))
                     || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
-                // The device may have yet to read a deletion. Only a removal that undoes the share can make up for that.
-                let is_undone = later().any(|goal| wish.goal.is_undone_by(goal, own_user));
-                let would_leak = is_overtaken && (!is_undone || context.host.knows_of_residue(self.id()));
-                overtaken.extend(would_leak.then_some(*id));
-                !is_overtaken || would_leak
+                // The device may have yet to read a deletion, and a moment of membership is enough to read under it.
+                overtaken.extend(is_overtaken.then_some(*id));
+                true
             };
             if wish.intent.is_none()
                 && !is_held_back
@@ -314,6 +316,14 @@ impl Goal {
             _ => false,
         };
         ends_this_device || self.is_undone_by(removal, own.user())
+    }
+
+    fn adds_whom_it_removes(&self, removal: &Goal) -> bool {
+        matches!(
+            (self, removal),
+            (Goal::Add { user, .. }, Goal::Act(Action::RemoveUser(removed) | Action::RemoveUserKeepingLinks(removed)))
+                if user == removed
+        )
     }
 
     /// Whether this later removal takes back an add or a link.

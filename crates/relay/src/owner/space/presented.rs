@@ -4,20 +4,23 @@
 //! It trims nothing, and earlier members are not offered it, so a wrong one destroys nobody's work.
 //!
 //! Nothing takes that back. Whichever snapshot replaces it takes over its users, and its notice is kept and passed on
-//! for as long as the records under it are. Only its blob is freed.
+//! for as long as the records under it are. Only its blob is freed. But a few stay in force for the writers among their
+//! users, who could not otherwise check what a later one has made of their edits.
 
 use tessellate_group::{Access, Role, Roster};
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
 use tessellate_wire::release::Features;
-use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshots::MAX_NOTICES_FROM_PEER;
 use crate::owner::shared::Shared;
 
 const MAX_REPLACED_FOR_PEER: usize = 4;
+/// Of those that a later one replaces. They take no room from edits.
+const MAX_KEPT_FOR_WRITERS: usize = 3;
 
 pub(super) fn is_presentation(record: &[u8]) -> bool {
     Header::of(record).is_some_and(|header| header.sequence == SnapshotNotice::PRESENTS)
@@ -62,8 +65,23 @@ impl Snapshots {
         self.0.iter().filter(is_in_force).collect()
     }
 
+    /// Whether a later one has taken over its users.
     pub(super) fn is_presented_anew(&self, old: &Snapshot) -> bool {
-        old.is_only_presented() && self.0.iter().rev().any(|new| new.is_only_presented() && new.replaces(old))
+        old.is_spent && self.presented_after(old).next().is_some()
+    }
+
+    /// Of the presented ones that a snapshot takes over from, the earliest stands for the users of all.
+    pub(super) fn follows_another(&self, one: &Snapshot) -> bool {
+        let order = |it: &Snapshot| (it.epoch(), it.notice.blob);
+        let is_replaced = self.is_replaced(one);
+        let earlier = self.0.iter().filter(|old| old.is_only_presented() && order(old) < order(one));
+        let last = earlier.filter(|old| self.is_replaced(old) == is_replaced).max_by_key(|old| order(old));
+        last.is_some_and(|last| is_replaced || last.is_spent)
+    }
+
+    fn presented_after(&self, old: &Snapshot) -> impl Iterator<Item = &Snapshot> {
+        let later = self.0.iter().rev().filter(|_| old.is_only_presented());
+        later.filter(|new| new.is_only_presented() && new.replaces(old))
     }
 
     /// Whether a new round has left it behind without covering it. Its users then have nothing else to start from.
@@ -74,12 +92,19 @@ impl Snapshots {
     /// Those who have joined after this epoch get nothing under the snapshot. That must go on holding for the users
     /// of one that it replaces, and that has no trim of its own.
     pub(super) fn hiding_epoch(&self, snapshot: &Snapshot) -> u64 {
+        let is_kept = |one: &&Snapshot| one.is_only_presented() && !one.is_spent && snapshot.replaces(one);
+        let kept = Vec::from_iter(self.0.iter().filter(is_kept));
         let has_no_trim = |old: &&Snapshot| match snapshot.is_confirmed {
             true => old.is_only_presented() || self.is_ahead_of_round(old),
-            false => old.is_only_presented() && !self.is_replaced(old),
+            false => {
+                old.is_only_presented()
+                    && old.is_spent
+                    && !self.is_replaced(old)
+                    && !kept.iter().any(|one| one.replaces(old))
+            }
         };
         let replaced = self.0.iter().filter(has_no_trim).filter(|old| snapshot.replaces(old));
-        replaced.map(Snapshot::epoch).fold(snapshot.epoch(), u64::min)
+        replaced.map(Snapshot::own_hiding_epoch).fold(snapshot.own_hiding_epoch(), u64::min)
     }
 }
 
@@ -111,27 +136,55 @@ impl<S: Store> Shared<S> {
         let (replaced, mut others): (Vec<_>, Vec<_>) =
             earlier.into_iter().partition(|one| listed.is_replaced(one));
         others.retain(|one| listed.is_presented_anew(one));
+        others.sort_by_cached_key(|one| listed.follows_another(one));
         presented
             .extend([replaced, others].into_iter().flat_map(|it| it.into_iter().take(MAX_REPLACED_FOR_PEER)));
         presented.into_iter().flat_map(Snapshot::proof_of_presentation).collect()
     }
 
-    /// The blobs of the presented snapshots that have given way to another, and have yet to be scheduled for freeing.
-    pub(super) fn spent_presentations(&self, board: BoardId, listed: &Snapshots) -> Vec<BlobId> {
-        let spent = listed.0.iter().filter(|one| listed.is_presented_anew(one)).map(|one| one.notice.blob);
-        spent.filter(|blob| !self.is_dropped(board, *blob) && !self.awaits_trim(board, *blob)).collect()
+    /// Has later presented snapshots take over from earlier ones. Returns the blobs that are then to be freed.
+    pub(super) fn spend_presentations(&mut self, board: BoardId, listed: &mut Snapshots) -> Vec<BlobId> {
+        let is_due = |one: &Snapshot| !one.is_spent && listed.presented_after(one).next().is_some();
+        let mut places = Vec::from_iter((0..listed.0.len()).filter(|place| is_due(&listed.0[*place])));
+        places.sort_by_key(|place| records_under(&listed.0[*place].notice.covers));
+        let roster = self
+            .with_epochs(|epochs, host| (!places.is_empty()).then(|| epochs.roster(host, board.group))?);
+        let joinings = roster.map(|roster| writers_joinings(&roster)).unwrap_or_default();
+        let (mut spent, mut room) = (Vec::new(), MAX_KEPT_FOR_WRITERS);
+        for place in places {
+            let (old, blob) = (&listed.0[place], listed.0[place].notice.blob);
+            let since = listed.hiding_epoch(old);
+            let until = listed.presented_after(old).map(Snapshot::own_hiding_epoch).min().unwrap_or(since);
+            self.write_off(Topic::Blob(board, blob), |all| all);
+            if room > 0
+                && joinings.iter().any(|(_, joined)| since < *joined && *joined <= until)
+                && !listed.is_replaced(old)
+                && !self.store.logs(&Topic::Blob(board, blob)).is_empty()
+            {
+                room -= 1;
+            } else {
+                listed.0[place].is_spent = true;
+                spent.push(blob);
+            }
+        }
+        spent
     }
 
     /// For each presented snapshot, the other writing users that have joined before it, if there are any. Later users only
     /// repeat what it says, so it takes one of these to confirm a snapshot.
     pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Vec<Set<UserId>> {
         let of_one = |&(presenter, epoch): &(DeviceId, u64)| {
-            let joined = roster.joinings();
-            let writers = roster.seats().filter(|(device, _)| roster.access(*device) == Access::Write);
-            let others =
-                writers.map(|(_, seat)| seat.user).filter(|it| Some(*it) != roster.user_of(presenter));
-            Set::from_iter(others.filter(|user| joined.get(user).is_some_and(|joined| *joined <= epoch)))
+            let mut earlier = writers_joinings(roster);
+            earlier.retain(|user, joined| *joined <= epoch && Some(*user) != roster.user_of(presenter));
+            Set::from_iter(earlier.into_keys())
         };
         self.history(board).presenters.iter().map(of_one).filter(|users| !users.is_empty()).collect()
     }
+}
+
+/// The epoch since which each user that has a writing device has been a member.
+pub(super) fn writers_joinings(roster: &Roster) -> Map<UserId, u64> {
+    let joined = roster.joinings();
+    let writers = roster.seats().filter(|(device, _)| roster.access(*device) == Access::Write);
+    writers.filter_map(|(_, seat)| Some((seat.user, *joined.get(&seat.user)?))).collect()
 }

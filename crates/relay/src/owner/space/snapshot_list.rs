@@ -54,6 +54,12 @@ pub struct Snapshot {
     /// Its proposal [presents](super::presented) it.
     #[serde(skip)]
     pub is_presented: bool,
+    /// It is only presented, and its blob is freed or about to be.
+    #[serde(skip)]
+    pub is_spent: bool,
+    /// The epoch of the earliest [deletion](super::deletions) that it is the first to cover.
+    #[serde(skip)]
+    pub ends_deletion_in: Option<u64>,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -85,6 +91,8 @@ impl Snapshots {
                 retired,
                 is_freed,
                 is_presented: false,
+                is_spent: false,
+                ends_deletion_in: None,
                 sorted_covers,
             });
             self.0.len() - 1
@@ -148,15 +156,8 @@ impl Snapshots {
             let Some((oldest, _)) = unconfirmed().nth(are_presented.into()).filter(|_| is_crowded) else {
                 return freed;
             };
-            // Of the presented ones that a snapshot replaces, the earliest stands for the users of all.
-            let follows_another = |one: &Snapshot| {
-                unconfirmed().any(|(_, old)| {
-                    (old.epoch(), old.notice.blob) < (one.epoch(), one.notice.blob)
-                        && self.is_replaced(old) == self.is_replaced(one)
-                })
-            };
             let is_spent = |one: &Snapshot| match are_presented {
-                true => follows_another(one) && (self.is_presented_anew(one) || self.is_replaced(one)),
+                true => self.follows_another(one) && (self.is_presented_anew(one) || self.is_replaced(one)),
                 false => !one.signers.is_empty() && self.is_replaced(one),
             };
             let spent = unconfirmed().find(|(_, one)| is_spent(one)).map(|(index, _)| index);
@@ -202,6 +203,16 @@ impl Snapshot {
             && round >= other_round
             && self.includes(other)
             && ((round, blob) > (other_round, other_blob) || other.is_freed || !other.includes(self))
+    }
+
+    /// Whether those who start from it have no use for the other, whatever its round.
+    pub fn hides(&self, old: &Snapshot) -> bool {
+        self.replaces(old) || self.includes(old) && !old.includes(self)
+    }
+
+    /// Those who have joined after this epoch get nothing under it.
+    pub fn own_hiding_epoch(&self) -> u64 {
+        self.epoch().min(self.ends_deletion_in.unwrap_or(u64::MAX))
     }
 
     /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.

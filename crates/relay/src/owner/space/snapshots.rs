@@ -9,6 +9,7 @@ use tessellate_wire::repair::TopicPage;
 use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
+use super::deletions::Deletions;
 use super::presented::{is_confirmed_among, is_presentation};
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
@@ -85,12 +86,20 @@ impl<S: Store> Shared<S> {
             confirmed.chain(listed.presented(&[]).iter().map(|one| one.endorsed_digest())).collect()
         });
         self.topics.entry(topic).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
-        digests
+        // Few boards have that row, and the history of the others need not be read.
+        match self.deletions_of(board).is_empty() {
+            true => digests,
+            false => [&digests[..], &self.history(board).stopgaps].concat(),
+        }
     }
 
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
         let mut snapshots: Snapshots = self.heavy_row(Table::Snapshots, board.group, &board.to_bytes());
         snapshots.0.iter_mut().for_each(|one| one.is_presented = one.presentation(board).is_some());
+        for one in snapshots.0.iter_mut().filter(|one| one.is_only_presented()) {
+            one.is_spent =
+                self.is_dropped(board, one.notice.blob) || self.awaits_trim(board, one.notice.blob);
+        }
         for one in snapshots.0.iter_mut().filter(|one| mark_in(&one.notice.covers).is_some()) {
             one.retired = self.retired_by(board, &one.notice);
             // A trim waits until this node has all that three others had.
@@ -101,6 +110,10 @@ impl<S: Store> Shared<S> {
                 } else {
                     self.is_dropped(board, blob)
                 };
+        }
+        let deletions = if snapshots.0.is_empty() { Deletions::default() } else { self.deletions_of(board) };
+        for place in (0..snapshots.0.len()).filter(|_| !deletions.is_empty()) {
+            snapshots.0[place].ends_deletion_in = deletions.first_ended_by(&snapshots.0[place], &snapshots);
         }
         snapshots
     }
@@ -255,8 +268,7 @@ impl<S: Store> Owner<S> {
             }
             self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(snapshot));
             // A confirmation may be on its way, so they too get a grace period. It takes no room from edits.
-            for spent in self.shared.spent_presentations(board, &snapshots) {
-                self.shared.write_off(Topic::Blob(board, spent), |all| all);
+            for spent in self.shared.spend_presentations(board, &mut snapshots) {
                 self.trims.schedule(&mut self.shared, board, spent);
             }
             return self.shared.save_snapshots(board, snapshots);

@@ -2,6 +2,7 @@
 
 mod endorsements;
 mod freeing;
+mod links;
 mod loose_ends;
 mod merged_trims;
 mod presenting;

@@ -553,7 +553,7 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
 }
 
-fn withhold_records(world: &mut World, board: impl NamesBoard, relays: Vec<tessellate_wire::RelayId>) {
+pub fn withhold_records(world: &mut World, board: impl NamesBoard, relays: Vec<tessellate_wire::RelayId>) {
     let board = Topic::Board(board.id());
     world.tamper(move |packet| {
         let has_records = match &packet.message {

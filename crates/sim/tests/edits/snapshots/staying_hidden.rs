@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{ms, nth_board, relay};
+use tessellate_sim::{Fate, Message, Setup, World, ms, nth_board, relay};
+use tessellate_wire::Features;
+use tessellate_wire::peer::PeerMessage;
 
 use super::presenting::{let_in, with_absent_writer};
-use super::renewing::{SECRET, has_read_secret, type_and_delete, world};
-use crate::{add_member, await_key, move_to, pin, team};
+use super::renewing::{SECRET, has_read_secret, type_and_delete, withhold_records, world};
+use crate::{add_member, await_key, meter, move_to, pin, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -158,5 +160,112 @@ fn a_second_share_gets_no_writers_edits_trimmed_on_one_users_fold() {
         }
         world.run_for(2 * MINUTE);
         assert_eq!(super::trimmed(&mut world, group).1, 0, "{is_by_newcomer}");
+    }
+}
+
+#[test]
+fn a_share_renews_a_saved_board_that_its_own_relay_and_two_others_lack() {
+    for seed in 0..4 {
+        let mut world = world(seed);
+        let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+        let board = nth_board(group, 1);
+        [(ann, 4), (bob, 0)].into_iter().for_each(|(device, seat)| move_to(&mut world, device, relay(seat)));
+        withhold_records(&mut world, board, (2..5).map(relay).collect());
+        world.open(bob, board);
+        for value in [SECRET, "for everyone"] {
+            let edit = world.set(bob, board, "note", value);
+            world.run_until("it is saved", |world| world.is_saved(edit));
+        }
+        world.kill(bob);
+        let add =
+            world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+        world.run_for(ms(4_000));
+        world.stop_tampering();
+        world.await_outcome(ann, add).unwrap();
+        world.open(guest, board);
+        await_key(&mut world, guest, board, "note");
+        assert!(!world.has_ever_stored(guest, SECRET), "the guest reads deleted text in seed {seed}");
+    }
+}
+
+#[test]
+fn a_link_that_a_removal_is_to_end_lets_nobody_in_for_a_moment() {
+    let mut world = world(8);
+    let (([bob, cat], group), [guest]) = (team(&mut world), world.add_users());
+    let ann = add_member(&mut world, bob, group, 2, Role::Admin);
+    world.close(ann, group);
+    type_and_delete(&mut world, bob, group);
+    world.run_for(ms(2_000));
+    let made = world.act(ann, |core| {
+        core.with_membership(|groups, host| groups.create_invite(host, group, Role::Viewer, MINUTE))
+    });
+    let (link, change) = made.unwrap();
+    _ = world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link)));
+    world.commit(ann, group, Change::Remove { user: world.user(cat) });
+    assert!(world.await_outcome(ann, change).is_err(), "the link was open without a renewal");
+}
+
+/// Relays take Ann's own confirmation for none, since Bob may write by then. Her share then needs his.
+#[test]
+fn without_safeguards_a_share_awaits_its_confirmation_although_the_last_did_not_count() {
+    let limits = tessellate_relay::Limits::default();
+    let mut world = World::with(Setup { limits, features: Features::NONE, ..Setup::new(1) });
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let bob = add_member(&mut world, ann, group, 1, Role::Viewer);
+    world.kill(bob);
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(5_000));
+    let notices = meter(&mut world, super::notices_from(ann));
+    super::ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_until("Ann proposes a snapshot", |_| notices.get() > 0);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_)) => Fate::Delay(ms(2_000)),
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.stop_tampering();
+    world.run_for(ms(2_500));
+    let notices = meter(&mut world, super::notices_from(ann));
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.run_until("Ann proposes another", |_| notices.get() > 0);
+    world.run_for(ms(1_500));
+    assert!(world.outcome(ann, add).is_none(), "the add has skipped its wait");
+    world.await_outcome(ann, add).unwrap();
+}
+
+#[test]
+fn a_newcomer_checks_what_later_shares_have_made_of_its_edits() {
+    for is_wrong in [true, false] {
+        let mut world = super::world(9, 5_000);
+        let ([ann, bob], group) = with_absent_writer(&mut world);
+        let cy = let_in(&mut world, ann, group, Role::Editor);
+        world.set(cy, group, "later", "what Cy wrote");
+        await_key(&mut world, ann, group, "later");
+        if is_wrong {
+            crate::trimmed::undoing::spoil(&mut world, &[ann], group);
+        }
+        for round in 0..2 {
+            world.set(ann, group, "early", &round.to_string());
+            super::absent_viewer(&mut world, ann, group);
+        }
+        world.run_for(MINUTE);
+        world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+        world.run_for(2 * MINUTE);
+        assert_eq!(super::trimmed(&mut world, group).1 == 0, is_wrong, "it is trimmed unchecked, or never");
+        assert!(!world.has_ever_stored(cy, SECRET));
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_kept_for_a_writer_reaches_no_later_guest() {
+    let mut world = world(10);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    for round in 0..6 {
+        world.set(ann, group, "draft", &format!("draft {round}"));
+        let editor = let_in(&mut world, ann, group, Role::Editor);
+        world.act(editor, |core| core.recover_board(group.first_board())).unwrap();
+        world.run_for(ms(10_000));
+        assert!((0..round).all(|earlier| !world.has_ever_stored(editor, &format!("draft {earlier}"))));
+        world.kill(editor);
     }
 }

@@ -6,7 +6,7 @@ mod keeping;
 pub mod newcomers;
 mod objectors;
 mod retiring;
-mod undoing;
+pub mod undoing;
 mod uneven;
 
 use std::time::Duration;

@@ -41,7 +41,13 @@ impl Notices {
             Event::Throttled { refusal, .. } => {
                 let is_news = self.latest_refusal.replace(refusal.clone()).as_ref() != Some(refusal);
                 if is_news
-                    && matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull | Refusal::Outdated { .. })
+                    && matches!(
+                        refusal,
+                        Refusal::Quota(_)
+                            | Refusal::DiskFull
+                            | Refusal::Outdated { .. }
+                            | Refusal::AwaitsRenewal
+                    )
                 {
                     output::note(format!("waiting: {}", printable(&refusal.to_string())));
                 }

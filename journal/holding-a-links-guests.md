@@ -1,0 +1,52 @@
+# Holding a link's guests
+
+## The problem
+
+A link that was [used soon after a deletion](bugs/link-used-soon-after-a-deletion.md) showed the deleted content. Quicker renewals narrowed that to 20 s on a small board, and could never close it.
+
+Suppose that a deletion is saved and every writer is gone. Relays hold ciphertext in which the deleted content is mixed with the rest, and nobody is left who could part them.
+So a guest gets both or neither. We chose neither: a guest that waits loses time, and a leak cannot be taken back.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A deletion is not called saved before its renewal. | Each overwritten value is a deletion, so every drag would wait for an upload of the board. |
+| Relays hold a guest until a snapshot covers every earlier edit. | It needs no sign on the edit. But guests would also wait on boards where nothing was deleted. |
+| Relays refuse the join. | One board would keep the guest from a whole space. |
+| Deletions are announced, and relays hold the first reading of that board. | Built. |
+
+| How to announce | Verdict |
+|---|---|
+| A notice before the edit | A failover can save the edit without it. |
+| A new kind of record | Release 0.6 could not merge it. |
+| Fixed bits in the nonce | It weakens the cipher, and old edits would match by chance. |
+| A needless byte in the count | Built. It is signed, travels with the edit, and both decoders of 0.6 read it. |
+
+| Who ends the wait | Verdict |
+|---|---|
+| Only an admin or two writers | Guests of an editors' link would shut each other out for as long as the admin is away. |
+| Editors present too | Every later newcomer would trust that editor, and its snapshot would replace an admin's. |
+| Any proposal, for held users alone | Built, as the stopgap. |
+
+## Wrong guesses
+
+- The first plan raised each held guest's joining past the epoch of the snapshot that serves it. But a quiet group stays in one epoch, so every later snapshot would have hidden the guest's own edits from it.
+  The first snapshot that covers a deletion has its epoch lowered instead. Trims, blobs and the choice of signers all follow from that number already.
+- An edit's own epoch is its author's word. An editor could have named an old one, and had members held who were there all along. A relay now dates a deletion no earlier than the joins that repair has caught up with.
+- Guests took 7 s to read after the snapshot was there. They looked for vouchers in the answers of a round that had begun before it.
+- A relay that had just asked for a snapshot waited up to 30 s before it asked for the one that a guest needed.
+- To skip the pause on closing a board, we first reset the date of the last renewal. Reading that renewal's notice again undid it.
+
+## Costs
+
+- In the simulator a guest reads about 2 s after the relays ask a writer. With no writer online it waits without limit, and asks again every 2 s.
+- Relays learn which edits delete, in groups with an open link. Each run of those costs a relay one write of a row with at most 64 entries. A link's guest waits for the records that peers have, and not only for their snapshots. Neither was timed.
+- A held guest trusts one editor for the board's past, until a second earlier writer confirms. What it has written while it waited may lie under that snapshot.
+- A command that deletes while a link is open uploads a snapshot before it exits. An editor's does so only while fewer than four are unconfirmed.
+
+## What still fails open
+
+- Nobody announces the loser of two simultaneous values, since no edit deletes it. Only the timed renewal covers that. Announcing every edit would, at the price of the second option above.
+- Release 0.6 announces nothing, and nor does a device that has yet to hear of the link.
+- A relay that is cut off without the deletion, and does not know that it is behind, serves what it has. Edits must go on with one relay.
