@@ -31,3 +31,12 @@ Only the app knows that a deletion is final. It can delete the content first, as
 
 A sharer could [present](presenting-snapshots.md) an empty snapshot of a subdocument whose reference is gone, which destroys nothing. But after an Undo, a paste or an offline move, the newcomer would see an empty page where others see text, and be told that it is synced.
 Its own folds would then lack that text too. That trades a leak for a wrong answer, so it was not built.
+
+## Holding in place of withholding
+
+Relays can now [hold a newcomer](holding-a-links-guests.md), which is told that it waits. A deleter could mark the subdocument's board as detached, and any earlier writer that loads it could take the mark off. That loses nothing and gives no wrong answer.
+It was not built, for three reasons.
+
+- A subdocument with a second reference would be closed to every newcomer until an earlier writer happens to load it. Relays cannot ask for that, since no writer can tell whether a reference is left. For a page that nobody opens, the wait has no end.
+- A provider of 0.6 would never take the mark off, not even after its own cut and paste.
+- A deletion's announcement ends with the first snapshot that covers it. This mark would have to outlast snapshots, trims and refills, so it would be part of every notice, and writers of 0.6 could not confirm those.

@@ -39,3 +39,11 @@ The earlier signs of being behind stay. They also cover a renewal that the share
 **Tests.** `two_relays_that_are_cut_off_without_the_renewal_give_no_deleted_text`, `nor_do_relays_that_know_of_no_gap_after_an_add_or_a_link_on_any_board`,
 `a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text`, `a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off`,
 `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.
+
+**More than 32 boards.** `a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space` is expected to fail. Three ways out were weighed, and none was built, since each trades a short wait for a leak or for little.
+
+| Option | Against it |
+|---|---|
+| The add names the sum of the further boards' records. | One board that is ahead makes up for one that lacks its renewal. |
+| A relay serves a board whose snapshot is of the epoch before the add. | A share may renew twice in one epoch, and so does an open link. |
+| The add names a hash of all the further boards' snapshots. | It is safe. But it matches only while no board has had a snapshot that the sharer has not read, and each relay would read up to 10,000 rows to compare it. |

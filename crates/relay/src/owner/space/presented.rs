@@ -19,7 +19,7 @@ use super::snapshots::MAX_NOTICES_FROM_PEER;
 use crate::owner::shared::Shared;
 
 const MAX_REPLACED_FOR_PEER: usize = 4;
-/// Of those that a later one replaces. They take no room from edits.
+/// Of those that a later one replaces. None is kept in a group that has used half its quota.
 const MAX_KEPT_FOR_WRITERS: usize = 3;
 
 pub(super) fn is_presentation(record: &[u8]) -> bool {
@@ -155,8 +155,8 @@ impl<S: Store> Shared<S> {
             let (old, blob) = (&listed.0[place], listed.0[place].notice.blob);
             let since = listed.hiding_epoch(old);
             let until = listed.presented_after(old).map(Snapshot::own_hiding_epoch).min().unwrap_or(since);
-            self.write_off(Topic::Blob(board, blob), |all| all);
             if room > 0
+                && self.group_usage(board.group) < self.cx.limits.group_stored_bytes / 2
                 && joinings.iter().any(|(_, joined)| since < *joined && *joined <= until)
                 && !listed.is_replaced(old)
                 && !self.store.logs(&Topic::Blob(board, blob)).is_empty()
@@ -164,6 +164,7 @@ impl<S: Store> Shared<S> {
                 room -= 1;
             } else {
                 listed.0[place].is_spent = true;
+                self.write_off(Topic::Blob(board, blob), |all| all);
                 spent.push(blob);
             }
         }
