@@ -8,3 +8,7 @@ A model tester found it after shares had begun to [wait without a limit](../pres
 A board whose fold cannot succeed, or whose backlog outgrows that room, still waits. It fails closed, and a removal of the guest ends the wait.
 
 **Tests.** `an_add_and_a_later_leave_go_on_in_a_group_that_is_full` and `a_board_is_shared_after_the_quota_is_lowered_to_a_tenth_of_its_size`.
+
+**Later.** A model tester found that unconfirmed snapshots, which wait for an absent writer, had used up that room by the second add. Up to four quotas of a board's unconfirmed snapshots now do not count against an admin's urgent deletion, or its snapshot for a share.
+So such a group can hold up to eight quotas in place of four. Freeing replaced proposals would have taken less disk, but a slow confirmer might then never have finished one.
+The test is `adds_go_on_in_a_group_that_a_lone_writer_has_filled_with_what_it_keeps`.

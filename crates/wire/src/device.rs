@@ -181,6 +181,7 @@ pub struct Freeing {
     /// Of these records and all that wait behind them.
     pub backlog_bytes: u64,
     /// They remove an attachment, or an add or a link waits for them. Otherwise they can wait for the last snapshot.
+    /// It is also set for the chunks of a snapshot that an add or a link waits for.
     pub is_urgent: bool,
 }
 

@@ -219,8 +219,10 @@ impl Snapshotting {
             Some(Draft { notice, is_posted: is_posted @ false })
                 if !outbox.is_uploading(self.board, notice.blob) =>
             {
-                let presents =
-                    notice.is_urgent && can_present(&core.context) && is_admin(core, self.board, core.id);
+                // One that a full group has held up would otherwise keep its room beside the share's own.
+                let presents = (notice.is_urgent || core.context.is_sharing(self.board))
+                    && can_present(&core.context)
+                    && is_admin(core, self.board, core.id);
                 let stance = if presents { Stance::Presents } else { Stance::Proposes };
                 self.notices.post_snapshot(core, self.board, notice, stance);
                 *is_posted = true;

@@ -30,16 +30,23 @@ pub(super) struct Room {
 impl Queue {
     /// What a new pass tells the relay.
     pub fn freeing_if_refused<S: Store>(&self, context: &Context<S>) -> Option<Freeing> {
-        self.room.refused.and_then(|_| self.freeing(context))
+        // Only a board's own queue remembers why it was refused.
+        let may_be_refused =
+            self.room.refused.is_some() || matches!(self.topic, Topic::Blob(..)) && self.failures > 0;
+        may_be_refused.then(|| self.freeing(context))?
     }
 
     fn freeing<S: Store>(&self, context: &Context<S>) -> Option<Freeing> {
         let backlog = || self.entries.iter().filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo);
+        let is_shared = self.topic.board().is_some_and(|board| context.is_sharing(board));
+        if is_shared && backlog().any(|cargo| matches!(cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. })) {
+            // It holds for the whole pass. Relays tell a snapshot's size from its chunks.
+            return Some(Freeing { backlog_bytes: u64::MAX, is_urgent: true });
+        }
         let removes_attachment = backlog().any(|cargo| removal_in(cargo).is_some());
         (removes_attachment || backlog().any(deletes)).then(|| Freeing {
             backlog_bytes: backlog().map(bytes_of).sum::<usize>() as u64,
-            is_urgent: removes_attachment
-                || self.topic.board().is_some_and(|board| context.is_sharing(board)),
+            is_urgent: removes_attachment || is_shared,
         })
     }
 }

@@ -12,7 +12,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
 use tessellate_wire::release::Features;
-use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Map, Set, Topic, UserId};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshots::MAX_NOTICES_FROM_PEER;
@@ -109,6 +109,11 @@ impl Snapshots {
 }
 
 impl<S: Store> Shared<S> {
+    pub(super) fn is_admin(&mut self, group: GroupId, device: DeviceId) -> bool {
+        let roster = self.with_epochs(|epochs, host| epochs.roster(host, group));
+        roster.and_then(|roster| roster.role(roster.user_of(device)?)) == Some(Role::Admin)
+    }
+
     /// Its author must be an admin, or have been one when two relays took it. `offered` is what a peer has sent with it.
     pub(super) fn accepts_presentation(
         &mut self,
@@ -117,11 +122,9 @@ impl<S: Store> Shared<S> {
         notice: &SnapshotNotice,
         offered: Option<&Records>,
     ) -> bool {
-        let roster = self.with_epochs(|epochs, host| epochs.roster(host, board.group));
         let statement = Endorsement { board, snapshot: SnapshotNotice::presented_digest(notice.digest()) };
         let offered = offered.into_iter().flat_map(Records::iter).take(MAX_NOTICES_FROM_PEER);
-        roster.and_then(|roster| roster.role(roster.user_of(author)?)) == Some(Role::Admin)
-            || statement.find_in(offered, &self.cx.federation).is_some()
+        self.is_admin(board.group, author) || statement.find_in(offered, &self.cx.federation).is_some()
     }
 
     /// A node of an earlier release would take them for this one's word that they are confirmed.

@@ -14,6 +14,8 @@ use crate::owner::{Owner, Shared};
 const EIGHTHS_FOR_EDITS: u64 = 1;
 const EIGHTHS_FOR_FREEING: u64 = 12;
 const EIGHTHS_FOR_SNAPSHOTS: u64 = 24;
+/// On top of those.
+const MOST_EIGHTHS_FOR_SHARES: u64 = 32;
 /// All but the last fragment of a paste are larger.
 const SMALL_EDIT_BYTES: usize = 8 << 10;
 /// How far a paste can get past its limit, since the count lags. Under a small quota that is more than all edits' room.
@@ -25,15 +27,16 @@ const MOST_BARRED: usize = 64;
 enum Purpose {
     Attachment,
     Edits { frees: Option<Freeing>, has_full_fragment: bool, small_bytes: Option<u64> },
-    Snapshot { bytes_to_come: u64 },
+    Snapshot { bytes_to_come: u64, may_be_for_share: bool },
 }
 
 impl Purpose {
     fn of(topic: Topic, records: &Records, frees: Option<Freeing>) -> Purpose {
         match topic {
-            _ if records.iter().all(is_of_snapshot) => {
-                Purpose::Snapshot { bytes_to_come: records.iter().next().map_or(0, rest_of_blob) }
-            }
+            _ if records.iter().all(is_of_snapshot) => Purpose::Snapshot {
+                bytes_to_come: records.iter().next().map_or(0, rest_of_blob),
+                may_be_for_share: matches!(topic, Topic::Board(_)) || frees.is_some_and(|it| it.is_urgent),
+            },
             Topic::Blob(..) => Purpose::Attachment,
             _ => Purpose::Edits {
                 frees,
@@ -86,14 +89,24 @@ impl<S: Store> Shared<S> {
             }
             Purpose::Edits { frees: None, .. } => false,
             Purpose::Edits { frees: Some(Freeing { backlog_bytes, is_urgent }), .. } => {
+                let taken = if is_urgent { self.room_of_unconfirmed(board, device)? } else { 0 };
                 self.can_settle(group)
-                    && self.leaves_room(group, backlog_bytes, self.eighths(EIGHTHS_FOR_FREEING))
+                    && self.leaves_room(
+                        group,
+                        backlog_bytes,
+                        self.eighths(EIGHTHS_FOR_FREEING).saturating_add(taken),
+                    )
                     && (is_urgent || !self.awaits_snapshot(board, device)?)
             }
-            Purpose::Snapshot { bytes_to_come } => {
+            Purpose::Snapshot { bytes_to_come, may_be_for_share } => {
                 // A share needs one, however far an operator has lowered the quota.
                 let for_own_size = self.usage_when_full(group).saturating_mul(2);
-                self.leaves_room(group, bytes_to_come, self.eighths(EIGHTHS_FOR_SNAPSHOTS).max(for_own_size))
+                let room = self.eighths(EIGHTHS_FOR_SNAPSHOTS).max(for_own_size);
+                self.leaves_room(group, bytes_to_come, room)
+                    || may_be_for_share && {
+                        let taken = self.room_of_unconfirmed(board, device)?;
+                        self.leaves_room(group, bytes_to_come, room.saturating_add(taken))
+                    }
             }
         })
     }
@@ -133,6 +146,18 @@ impl<S: Store> Shared<S> {
     fn leaves_room(&mut self, group: GroupId, bytes: u64, room: u64) -> bool {
         let most = self.usage_when_full(group).saturating_add(room);
         most.checked_sub(self.group_usage(group)).is_some_and(|left| bytes <= left / 3 * 2)
+    }
+
+    /// What the board's unconfirmed snapshots take, if the device is an admin's. They may wait for an absent writer
+    /// for good, and must not keep out what a share waits for.
+    fn room_of_unconfirmed(&mut self, board: BoardId, device: DeviceId) -> Result<u64, Refusal> {
+        self.heavy_reads.check(board.group.0)?;
+        if !self.is_admin(board.group, device) {
+            return Ok(0);
+        }
+        let unconfirmed = self.snapshots_of(board).0.into_iter().filter(|one| !one.is_confirmed);
+        let taken = unconfirmed.map(|one| self.topic_usage(Topic::Blob(board, one.notice.blob)).charged);
+        Ok(taken.fold(0, u64::saturating_add).min(self.eighths(MOST_EIGHTHS_FOR_SHARES)))
     }
 
     /// Whether the device's last snapshot awaits its confirmation, or any its trim. Overwriting a value is a deletion

@@ -380,3 +380,19 @@ fn a_board_is_shared_after_the_quota_is_lowered_to_a_tenth_of_its_size() {
     (0..5).for_each(|seat| world.restart(relay(seat)));
     let_in(&mut world, ann, group, Role::Viewer);
 }
+
+#[test]
+fn adds_go_on_in_a_group_that_a_lone_writer_has_filled_with_what_it_keeps() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    let is_full = (0..70).any(|key| {
+        let edit = world.set(ann, group, &key.to_string(), &"x".repeat(15_000));
+        !world.run_within(ms(10_000), |world| world.is_saved(edit))
+    });
+    assert!(is_full);
+    for key in 0..4 {
+        world.set(ann, group, &key.to_string(), "none");
+        world.run_for(MINUTE);
+        let_in(&mut world, ann, group, Role::Viewer);
+    }
+}
