@@ -22,17 +22,18 @@ async fn waiting_changes_keep_their_ids_across_a_restart() {
     soon(group.sync()).await.unwrap();
 
     relays.kill(2..5);
-    let (link, _) = group.create_invite(Role::Viewer, Duration::from_secs(3600)).unwrap();
     group.set_title("Later").unwrap();
     group.set_role(cat, Role::Viewer).unwrap();
     group.add(&[cat], Role::Editor).unwrap();
     group.remove(bob).unwrap();
     ann.revoke_device(lost).unwrap();
+    // A removal that came later would have it refused.
+    let (link, _) = group.create_invite(Role::Viewer, Duration::from_secs(3600)).unwrap();
     let waiting = |client: &Client| -> Vec<_> {
         client.changes().unwrap().into_iter().filter(|info| info.outcome.is_none()).collect()
     };
     let (before, id) = (waiting(&ann), group.id());
-    let [invite, rename, role, add, removal, revocation] = &before[..] else { panic!("{before:?}") };
+    let [rename, role, add, removal, revocation, invite] = &before[..] else { panic!("{before:?}") };
     assert!(matches!(invite.asked, Asked::CreateInvite { invite, .. } if invite == link.id()));
     assert_eq!(rename.asked, Asked::Change(Change::SetTitle { title: "Later".into() }));
     assert!(matches!(removal.asked, Asked::Change(Change::Remove { user, .. }) if user == bob));
