@@ -43,6 +43,8 @@ So a guest gets both or neither. We chose neither: a guest that waits loses time
 - In the simulator a guest reads about 2 s after the relays ask a writer. With no writer online it waits without limit, and asks again every 2 s.
 - Relays learn which edits delete, in groups with an open link. Each run of those costs a relay one write of a row with at most 64 entries. A link's guest waits for the records that peers have, and not only for their snapshots. Neither was timed.
 - A held guest trusts one editor for the board's past, until a second earlier writer confirms. What it has written while it waited may lie under that snapshot.
+- A board is not trimmed while guests rest on a stopgap and every earlier writer but its author stays away.
+- On a board where content is always being deleted, each join or burst of joins asks for a snapshot.
 - A command that deletes while a link is open uploads a snapshot before it exits. An editor's does so only while fewer than four are unconfirmed.
 
 ## What still fails open

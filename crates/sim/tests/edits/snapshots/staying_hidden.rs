@@ -233,27 +233,46 @@ fn without_safeguards_a_share_awaits_its_confirmation_although_the_last_did_not_
     world.await_outcome(ann, add).unwrap();
 }
 
+/// Cy joins after so many other writers, and is the only one left to check Ann's later snapshots.
+fn check_later_shares(writers_before: usize, is_wrong: bool) {
+    let mut world = super::world(9, 5_000);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let mut absent = vec![bob];
+    for round in 0..writers_before {
+        let editor = let_in(&mut world, ann, group, Role::Editor);
+        world.kill(editor);
+        absent.push(editor);
+        world.set(ann, group, "early", &format!("before {round}"));
+    }
+    let cy = let_in(&mut world, ann, group, Role::Editor);
+    world.set(cy, group, "later", "what Cy wrote");
+    await_key(&mut world, ann, group, "later");
+    if is_wrong {
+        crate::trimmed::undoing::spoil(&mut world, &[ann], group);
+    }
+    for round in 0..2 {
+        world.set(ann, group, "early", &round.to_string());
+        super::absent_viewer(&mut world, ann, group);
+    }
+    world.run_for(MINUTE);
+    for writer in absent {
+        world.commit(ann, group, Change::SetRole { user: world.user(writer), role: Role::Viewer });
+    }
+    world.run_for(2 * MINUTE);
+    assert_eq!(super::trimmed(&mut world, group).1 == 0, is_wrong, "it is trimmed unchecked, or never");
+    assert!(!world.has_ever_stored(cy, SECRET));
+}
+
 #[test]
 fn a_newcomer_checks_what_later_shares_have_made_of_its_edits() {
-    for is_wrong in [true, false] {
-        let mut world = super::world(9, 5_000);
-        let ([ann, bob], group) = with_absent_writer(&mut world);
-        let cy = let_in(&mut world, ann, group, Role::Editor);
-        world.set(cy, group, "later", "what Cy wrote");
-        await_key(&mut world, ann, group, "later");
-        if is_wrong {
-            crate::trimmed::undoing::spoil(&mut world, &[ann], group);
-        }
-        for round in 0..2 {
-            world.set(ann, group, "early", &round.to_string());
-            super::absent_viewer(&mut world, ann, group);
-        }
-        world.run_for(MINUTE);
-        world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
-        world.run_for(2 * MINUTE);
-        assert_eq!(super::trimmed(&mut world, group).1 == 0, is_wrong, "it is trimmed unchecked, or never");
-        assert!(!world.has_ever_stored(cy, SECRET));
-    }
+    [true, false].into_iter().for_each(|is_wrong| check_later_shares(0, is_wrong));
+}
+
+/// A known issue: relays keep only three replaced snapshots for their writers.
+#[test]
+#[should_panic(expected = "it is trimmed unchecked")]
+fn so_does_one_of_a_later_share() {
+    check_later_shares(3, true);
 }
 
 #[test]
