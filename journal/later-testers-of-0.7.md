@@ -65,7 +65,7 @@ Models that had not written the changes judged these by reading. A test that onl
 | `an_attachment_whose_author_is_away_is_waited_for_without_a_fuss` | No. It showed what the manual of 0.6.0 promises. But it and `an_id_that_nobody_has_made_is_no_attachment` could not both pass, since a reader sees the same in both. | **No.** Every assertion is kept, but the board now names the id. The old case is now required to fail with `unavailable`, which is a known issue. |
 | `so_does_one_under_a_small_quota` | It was expected to fail. | It is stricter, with the old quota and three more. |
 | `one_relay_stores_an_unsaved_edit_once_…` | No. | Yes. It was only refactored, and is still expected to fail. |
-| The wait for a premise under a full quota | Perhaps, since it wanted a save without room. | It was dropped, and is back with the demand that the edit stays unsaved. Nothing checks that it is saved once there is room. |
+| The wait for a premise under a full quota | Perhaps, since it wanted a save without room. | It was dropped, and is back with the demand that the edit stays unsaved. It now also checks that the edit is saved once there is room. |
 | `a_link_that_is_used_just_after_a_deletion_…` | It was expected to fail. | It is stricter, with 2 s and 25 s for 60 s, an absent writer, and the deleter off. |
 | The planted bugs `erased-records-are-news` and `share-renews-only-read-boards` | They no longer applied. | They plant the same kind of fault, but nobody has seen the new ones caught. |
 | `a_vouch_finds_the_votes_on_the_way_…` | It demanded a recovery by the design that forked groups. | **Not for progress,** which now takes a vouch. It adds a check of safety, and three expected failures keep the demand for progress. |
@@ -112,6 +112,5 @@ None of these is a confirmed bug.
 ### From reading
 
 - A share may skip a board that only other relays list, if the proving fetch at a lagging relay is empty (`look_for_proof`).
-- `strayLogs` may delete a live log if the first is empty and a restore has left a later manifest.
 - Over 256 unknown strings of 64 digits can crowd a real attachment out of a version.
 - A viewer whose editor tidies the document costs a round of witnesses up to once a second.

@@ -160,7 +160,6 @@ The [known issues](../README.md#known-issues) come first, and each that has no t
 
 ### From reading
 
-- The package's `saved` does not wait for another's unsaved copy of preloaded content.
 
 ### What the fixes' authors would do next
 

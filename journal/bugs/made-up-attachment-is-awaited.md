@@ -10,15 +10,15 @@
 |---|---|
 | An id with its author's signature | Apps store ids, so that is a new format, and old ids would still have to be waited for. |
 | A record on the board that announces each attachment | It is a new kind of record. Release 0.4 wrote none, and an app may pass an id on by other means before its board has synced. |
-| A check digit | It could be enforced only in a group that no earlier release has written to, which a roster does not record. |
 | Failing whenever relays lack it for a while | A true attachment can wait long behind another, or for room, and the manual of 0.6 says that the call waits. |
+| Failing after 30 s if witnesses lack it and the synced board has no word of it | We built that (511e65e9) and undid it. It failed the true id of an offline author that had been passed outside the board, for which 0.6 waits. |
 
-**Fix.** We first thought that no fix was possible, since any id may be on a device that is offline. But "not yet" needs no proof of "never", and 0.6 already notes each attachment on its board, for versions.
-After 30 s without a chunk the device asks witnesses. The call fails with `unavailable` if they sign that they lack it, and the synced board has no note of it and nowhere holds its id, as digits or bytes. The download ends a second later, and the next call starts afresh.
+**Fix.** Only the id itself can tell the two apart, so it now has a check. The author tries salts until the id leaves 1 when divided by 1,021. Ids keep their form, and every release reads them.
+The roster notes whether the group was founded under rules version 5, which no earlier release can write to. There, an id that fails the check is looked for like a snapshot, and is not waited for. If relays have it all the same, it is read.
 
-An id that the board names is still waited for, even a wrong one. That part [cannot hold](../../docs/guarantees.md#what-cannot-hold). So is any id while the board is closed or not synced.
+**What cannot be told.** In an older group, any 32 bytes may be the id of an attachment that a device of 0.6 has added offline. Relays and the reader hold the same in both cases, so a call that ends would deny some true attachments.
+The same goes for one random id in 1,021, and for a writer that makes a true id and never uploads it. Ids of 32 digits are waited for as before.
 
-**Tests.** `an_id_that_nobody_has_made_is_no_attachment` and the three after it, in `crates/sim/tests/edits/swapped_blobs.rs`.
+**Tests.** `an_id_that_nobody_has_made_is_no_attachment` and the two after it, in `crates/sim/tests/edits/swapped_blobs.rs`. `an_attachment_whose_author_is_away_is_waited_for_without_a_fuss` is again as in 0.6.
 
-**Cost.** One round of witnesses and at most one search of the board, for an attachment that is 30 s late. An app that gets an id by another way, from an author who is offline, must now try again.
-`an_attachment_of_an_offline_author_is_waited_for_although_the_board_does_not_name_it` shows that, and is expected to fail.
+**Cost.** About 1,000 small hashes for each attachment, and one byte in a roster.

@@ -29,7 +29,7 @@ Our first version passed in the simulator and failed on the real programs, becau
 **Viewers.** A viewer that was made an editor did not publish until its next sync. It now does so at once. To hand edits in as a viewer, it would have to keep every signed record, large edit and snapshot
 for ever, since a backup may be of any age. That is a sixth relay, with all the deleted text, and a viewer that started from a snapshot never had the records. A model reviewer judged that to be a choice and no proof, for a fault that is not tolerated anyway, so it is a limit in the operations manual.
 
-**Limits.** No device has stored what the id of an attachment from release 0.4 stands for. Witnesses tell only how many records they hold, so a backup with half an upload, sent twice, passes for whole.
+**Limits.** No device has stored what the id of an attachment from release 0.4 stands for. [Half an upload that was sent twice](repeated-chunks-pass-for-a-blob.md) once passed for whole.
 
 **Tests.** The last three in `crates/sim/tests/edits/synced.rs`, and `restored_relays.rs` beside it.
 

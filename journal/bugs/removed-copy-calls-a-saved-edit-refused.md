@@ -39,7 +39,7 @@ The first option above was dismissed too quickly. Nobody has to sign anything ne
 | How does a backup find a put-off edit? | The original makes it under an id that the backup cannot know. So it sends an empty *marker* behind it, in a stream that is named after the request, and the backup asks for that. Our first try judged it by the fences, and failed: such a backup has never joined, and knows no epochs. So a marker leaves only once the edit is saved, and its signature is the proof. |
 
 **What remains is "refused, and may be saved", which is true.** No design can do without that answer. A removed device whose relay lies, or lacks the record, sees the same bytes whether or not two relays out of its reach have saved its copy's edit.
-It is also given for a large edit until a snapshot has it, and for a put-off edit whose one question met no evidence. Other edits are asked about again in each session.
+It is also given for a large edit until a snapshot has it. Edits are asked about again in each session. A put-off edit at first got only one question. Each is now refused by itself, with its marker, and is forgotten once that is found, unless a later refused edit of its key builds on it. `find_postponed_edit_made_beside` ends with that case.
 
 **Tests.** `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` and its neighbours, and `a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_has_not_made`.
 The simulator's checks that a saved edit is on two disks and reaches every member cover the new answer. `two-fences-make-an-edit-saved` plants a bug in it.
@@ -48,6 +48,7 @@ At first a marker followed only an edit of a synced board. It then followed any 
 It now follows every such edit. While the relay is alone, waiting markers move to the back of the outbox, which costs a row for each of them with every edit. `so_it_does_with_one_that_was_made_beside_one_relay` and `a_marker_holds_up_no_edit_beside_one_relay` show it.
 
 An edit that release 0.5 sent as a blob also stays "refused, and may be saved" until a snapshot has it. Fences prove only its record, which may have gone ahead of the blob, and relays tell a removed device nothing of blobs. Counting the record alone would call an edit saved that nobody can read.
+Witnesses' counts would not do either, since [chunks repeat](repeated-chunks-pass-for-a-blob.md). The device would have to download its blob again, so relays would have to serve blobs to removed devices. We did not build that for outboxes of 0.5, whose answer the next snapshot mends.
 
 ## Long logs
 

@@ -17,7 +17,8 @@ Attachments that are in doubt after [a loss of records](ops-k5-restore-all-five.
 | Take the longest log | One log can hold a chunk twice, sealed in two epochs. An upload that moved on to another relay has no log of the full length. |
 | Relays count distinct chunks | That takes a new row for each blob, or reading up to 1 GiB for each witness. |
 
-**Limit.** An author has no such heads for its own attachment, so its routine question about the last one still adds up the logs. It would otherwise upload it again after every change of relay.
-That misses a loss only if all five relays go back to a moment in the middle of that upload, and no edit is lost with it.
+**An author's own attachment** has no such heads, and its routine question added up the logs. That missed a loss if all five relays went back to the middle of an interrupted upload.
+The author now asks its relay how many records it holds as the upload ends. If there are repeats, it asks all and keeps the second highest count, since a liar could name any. Later questions go by that count.
+It costs one witness for each attachment of over 8 KiB. A device that stops between the third receipt and the answer has no count, and goes by the chunks as before. `half_an_upload_that_was_sent_twice_does_not_pass_for_whole` shows it.
 
 **Test.** `repeated_chunks_do_not_pass_for_a_whole_blob` in `crates/sim/tests/edits/synced.rs`.

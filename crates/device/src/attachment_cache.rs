@@ -31,6 +31,9 @@ struct Listing {
     /// Relays have lost something since, and have yet to show that they hold this.
     #[serde(deserialize_with = "or_default")]
     is_doubted: bool,
+    /// How many records relays held once its upload had ended, if some of them were repeats.
+    #[serde(deserialize_with = "or_default")]
+    records: Option<u64>,
 }
 
 impl<S: Store> Core<S> {
@@ -75,8 +78,8 @@ impl<S: Store> Core<S> {
         cache.uses += 1;
         cache.bytes = cache.bytes.map(|total| total + bytes - earlier.unwrap_or(0));
         let used_at = (context.clock.unix_s, cache.uses);
-        let (listed_at, is_doubted) = listing.map_or((used_at, false), |old| (old.listed_at, old.is_doubted));
-        context.rows.put(key, &Listing { used_at, bytes, listed_at, is_doubted });
+        let first = Listing { used_at, bytes, listed_at: used_at, is_doubted: false, records: None };
+        context.rows.put(key, &Listing { used_at, ..listing.unwrap_or(first) });
         if cache.bytes.is_none_or(|total| total > context.config.attachment_cache_bytes) {
             self.drop_oldest_attachments(topic);
         }
@@ -110,6 +113,18 @@ impl<S: Store> Core<S> {
             rows.put(key, &Listing { is_doubted, ..listing });
         }
         listing.is_doubted
+    }
+
+    pub fn uploaded_records(&self, topic: Topic) -> Option<u64> {
+        self.context.rows.get::<Listing>(&Table::Cached.of_topic(topic))?.records
+    }
+
+    pub fn set_uploaded_records(&mut self, topic: Topic, records: u64) {
+        let (rows, key) = (&mut self.context.rows, Table::Cached.of_topic(topic));
+        if let Some(listing) = rows.get::<Listing>(&key) {
+            rows.put(key, &Listing { records: Some(records), ..listing });
+            rows.ticket();
+        }
     }
 
     pub fn keys_of_cached_attachments(&self) -> Vec<Vec<u8>> {

@@ -13,7 +13,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
-use crate::blob_name::{Name, proved_data};
+use crate::blob_name::{Name, passes_check, proved_data};
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
 use crate::membership::{Authority, Host};
@@ -23,7 +23,7 @@ use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::seeking::Seeking;
-use crate::timers::{ABSENT_FOR, UNHEARD_OF_AFTER, UNHEARD_OF_FOR};
+use crate::timers::ABSENT_FOR;
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -119,8 +119,11 @@ pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Na
 
 /// Whether a witness names as many records as the stored blob has chunks. Some may be repeats.
 pub(crate) fn may_be_held<S: Store>(rows: &Rows<S>, holds: &Holds) -> bool {
-    let held = holds.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
-    name_of(rows, holds.topic).is_none_or(|(chunks, _)| held >= chunks)
+    name_of(rows, holds.topic).is_none_or(|(chunks, _)| records_in(holds) >= chunks)
+}
+
+pub(crate) fn records_in(holds: &Holds) -> u64 {
+    holds.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add)
 }
 
 /// Whether a witness names all the records from which the stored blob was downloaded. An own one has no such records.
@@ -251,23 +254,10 @@ pub(crate) struct Download {
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
+    /// No member can have given an attachment this id, so its upload is not waited for.
+    is_made_up: bool,
     /// To witnesses, since the last chunk came.
     question: Option<Question>,
-    existence: Existence,
-}
-
-/// What is known of an attachment of which no chunk has come.
-#[derive(Clone, Copy)]
-enum Existence {
-    Unknown {
-        since: Time,
-    },
-    /// The board names it, so its author is waited for.
-    Announced,
-    /// Calls fail until then. A later one starts afresh.
-    UnheardOf {
-        until: Time,
-    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -321,8 +311,8 @@ impl Download {
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
+            is_made_up: false,
             question: None,
-            existence: Existence::Unknown { since: context.now() },
         }
     }
 
@@ -346,32 +336,7 @@ impl Download {
         }
     }
 
-    /// Whether witnesses have signed that they lack all of the attachment, so that only the board can speak for it.
-    pub fn needs_announcement<S: Store>(&self, context: &Context<S>) -> bool {
-        self.is_in_doubt(context.now()) && self.is_denied_by_all(context)
-    }
-
-    pub fn set_announced(&mut self, is_announced: bool, now: Time) {
-        self.existence = match is_announced {
-            true => Existence::Announced,
-            false => Existence::UnheardOf { until: now + UNHEARD_OF_FOR },
-        };
-        self.question = None;
-    }
-
-    pub fn is_unheard_of(&self) -> bool {
-        self.held.is_empty() && matches!(self.existence, Existence::UnheardOf { .. })
-    }
-
-    fn is_in_doubt(&self, now: Time) -> bool {
-        self.is_attachment
-            && self.held.is_empty()
-            && matches!(self.existence, Existence::Unknown { since } if since + UNHEARD_OF_AFTER <= now)
-    }
-
     pub fn restart(&mut self) {
-        // An attachment may have been uploaded since the witnesses signed.
-        self.question.take_if(|_| self.is_attachment);
         self.feed.restart();
         if let Some(page) = self.unopened.take() {
             self.feed.cursor = Cursor::at(page.after, false);
@@ -439,12 +404,6 @@ impl Download {
         } else if self.count == Some(self.held.len() as u64) {
             mark_whole(&mut context.rows, topic, self.held.len(), self.name);
             Progress::Stored
-        } else if let Existence::UnheardOf { until } = self.existence
-            && self.held.is_empty()
-            && context.is_due(topic, until)
-        {
-            delete(&mut context.rows, topic);
-            Progress::NotFound
         } else if (self.is_overdue() || self.is_denied_by_all(context)) && !self.is_awaited() {
             let witnesses = self.witnesses_to_absence(context);
             // Otherwise the cursor may be astray. The next try need not fetch the same part again.
@@ -513,11 +472,14 @@ impl Download {
             core.context.report(Trouble::Wrong);
         }
         self.is_denied = false;
+        self.is_made_up = self.is_attachment
+            && self.held.is_empty()
+            && matches!(self.feed.topic, Topic::Blob(_, blob @ BlobId::Long(_)) if !passes_check(blob))
+            && !self.feed.topic.is_version()
+            && !core.membership.takes_unchecked_blob_ids(&mut core.context, board.group);
         if self.failures == 0 {
             self.question = None;
-        } else if (!self.is_attachment || self.is_in_doubt(core.context.now()))
-            && !self.is_denied_by_all(&core.context)
-        {
+        } else if (!self.is_attachment || self.is_made_up) && !self.is_denied_by_all(&core.context) {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
@@ -567,7 +529,7 @@ impl Download {
 
     /// The edit that names an attachment may arrive long before the attachment does.
     fn is_awaited(&self) -> bool {
-        self.is_attachment && !self.is_denied
+        self.is_attachment && !self.is_denied && !self.is_made_up
     }
 
     /// Whether the chunks so far have gone from the store. The rest must not pass for the whole.

@@ -10,6 +10,9 @@ use tessellate_wire::merkle::{Proof, Tree};
 use tessellate_wire::record::Header;
 use tessellate_wire::{BlobId, DeviceId, Hash, StreamId, encode};
 
+/// A prime, so that no single wrong digit keeps an id's remainder. An id takes this many hashes to find.
+const CHECK_MODULUS: u32 = 1021;
+
 /// All that a blob's id stands for, besides its content.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Name {
@@ -27,11 +30,12 @@ struct Path {
 }
 
 impl Name {
-    /// The id of a blob with these chunks, and what `sender` seals before each.
-    pub fn bind(&self, sender: DeviceId, chunks: impl Iterator<Item = Bytes>) -> (BlobId, Vec<Bytes>) {
-        let tree = Tree::new(chunks.map(|data| leaf(&data)).collect());
-        let paths = (0..tree.leaves().len() as u64).map(|index| self.path(sender, &tree, index));
-        (self.id(tree.root()), paths.collect())
+    /// With the next salt that gives an attachment of this content an id that [passes the check](passes_check).
+    pub fn checked(mut self, root: Hash) -> Name {
+        while !passes_check(self.id(root)) {
+            self.salt = u128::from_le_bytes(self.salt).wrapping_add(1).to_le_bytes();
+        }
+        self
     }
 
     pub fn path(&self, sender: DeviceId, tree: &Tree, index: u64) -> Bytes {
@@ -63,6 +67,11 @@ pub(crate) fn proved_data<'a>(
         name.id(root).bytes().starts_with(blob.bytes()).then_some((name, data))
     };
     prove((header.author, plaintext)).or_else(|| prove(decode_first(plaintext).ok()?))
+}
+
+/// True of every attachment's id that release 0.7 or a later one has made, and of few others.
+pub(crate) fn passes_check(blob: BlobId) -> bool {
+    blob.bytes().iter().fold(0, |rest, byte| (rest << 8 | u32::from(*byte)) % CHECK_MODULUS) == 1
 }
 
 pub(crate) fn leaf(data: &[u8]) -> Hash {

@@ -112,7 +112,7 @@ impl Error {
             Error::OtherFederation => Code::OtherFederation,
             Error::StoreVersion { .. } => Code::NeedsUpgrade,
             Error::Version(VersionError::Unknown) => Code::NotFound,
-            Error::UnheardOfAttachment | Error::Version(VersionError::Unavailable) => Code::Unavailable,
+            Error::Version(VersionError::Unavailable) => Code::Unavailable,
             Error::Version(VersionError::Refused) => Code::Quota,
             Error::Version(VersionError::NotAdmin) => Code::NotAllowed,
             Error::Version(VersionError::TooMany(_)) => Code::TooLarge,

@@ -95,6 +95,8 @@ pub(crate) enum Errand {
     Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.
     Doubt(BoardId),
+    /// Three relays have signed for each chunk of an attachment or a version.
+    Uploaded(Topic),
     /// A refused attachment goes out after all. The edit that noted it for versions may have been refused too.
     Reattach(BoardId, BlobId),
     /// The index has merged edits, or a closed board has news.

@@ -85,6 +85,7 @@ impl Drafts {
         draft.store(&mut context.rows, Topic::Blob(board, id), draft.rest.len());
         let name = Name { author: core.id, stream: context.new_stream(), salt: context.rng.random() };
         let tree = Tree::new(draft.leaves);
+        let name = name.checked(tree.root());
         let blob = name.id(tree.root());
         let topic = Topic::Blob(board, blob);
         context.rows.put(Table::Draft.of_topic(topic), &id);

@@ -14,10 +14,6 @@ pub enum Error {
     UnknownEdit,
     #[error("this attachment has been removed, or this device may no longer read it")]
     NoSuchAttachment,
-    #[error(
-        "neither the board nor the relays know of this attachment; its id is wrong, or its author is offline"
-    )]
-    UnheardOfAttachment,
     #[error("the device stopped before it had all of the attachment, so none of it was added")]
     Interrupted,
     #[error("this is the only copy of some refused work; discard that first")]

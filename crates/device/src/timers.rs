@@ -29,10 +29,6 @@ pub const NARROW_TIME_PER_BYTE: Duration = Duration::from_micros(250);
 pub const LOOK_FOR_PONG_EVERY: Duration = Duration::from_millis(100);
 /// A blob that no relay would supply may be asked for again.
 pub const ABSENT_FOR: Duration = Duration::from_secs(30);
-/// An attachment's id can come by another way, ahead of all word of it on the board and at relays.
-pub const UNHEARD_OF_AFTER: Duration = Duration::from_secs(30);
-/// Long enough for every call that waits for such an attachment to fail.
-pub const UNHEARD_OF_FOR: Duration = Duration::from_secs(1);
 /// A turn is this late: the rest is a stall, in which the device's timers stand still.
 pub const USUAL_LATENESS: Duration = Duration::from_millis(20);
 /// An app that has not answered is asked for a token again.

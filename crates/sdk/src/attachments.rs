@@ -23,7 +23,7 @@ impl Board {
     }
 
     /// An attachment's content, downloaded first if the device lacks it. Waits while its author is still
-    /// uploading, and fails if it has been removed, or if neither the board nor the relays know its id after 30 s.
+    /// uploading, and fails if it has been removed, or if no member can have made the id.
     pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
         match self.shared().act(|state| Ok(state.device.attachment(self.id(), blob)?))? {
             Some(content) => Ok(content),

@@ -105,6 +105,11 @@ impl Core {
         Ok(self.device.apply_difference(parse_board(board)?, Some(update)).map(drop)?)
     }
 
+    #[wasm_bindgen(js_name = hasUnheld)]
+    pub fn has_unheld(&self, board: &str, update: &[u8]) -> Result<bool> {
+        Ok(self.device.has_unheld(parse_board(board)?, update))
+    }
+
     #[wasm_bindgen(js_name = takesEdits)]
     pub fn takes_edits(&self, board: &str) -> Result<bool> {
         Ok(self.device.takes_edits(parse_board(board)?))

@@ -18,7 +18,7 @@ use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
 use crate::document::published::Published;
-use crate::document::{Added, add_all};
+use crate::document::{Added, Catalogue, add_all};
 use crate::fragment::LargeEdit;
 use crate::membership::Authority;
 use crate::outbox::Outbox;
@@ -26,7 +26,7 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
-use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, merge_updates};
+use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, blob, merge_updates};
 
 /// During backfill, updates that would only wait inside the document are gathered up to this much.
 const GATHER_BYTES: usize = 16 << 20;
@@ -668,7 +668,10 @@ impl<D: Document> Content<D> {
             tracing::warn!(board = ?self.board, "relays have lost edits, which this device publishes again");
             self.apply(core);
             outbox.end_stream(self.board);
-            self.publish(core, outbox, self.encode_without_unsaved(outbox).into());
+            let board = self.encode_without_unsaved(outbox);
+            let is_held = |blob| blob::is_stored(&core.context.rows, Topic::Blob(self.board, blob));
+            let board = Catalogue::listing_only(board, is_held);
+            self.publish(core, outbox, board.into());
             for blob in &self.replica.pending.spent {
                 if core.is_readable(self.board.group, *blob) {
                     outbox.push_release(core, self.board, *blob);

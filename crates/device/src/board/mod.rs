@@ -324,6 +324,10 @@ impl<D: Document> Board<D> {
         self.full.as_mut().is_some_and(|full| full.content.premises.rely_on_all(&full.content.kept))
     }
 
+    pub fn has_unheld(&self, update: &[u8]) -> bool {
+        self.full.as_ref().is_some_and(|full| full.content.premises.has_unheld(&full.content.kept, update))
+    }
+
     /// Goes before [`Board::note_own`], for an edit that may be large.
     pub fn note_own_fragments(&mut self, edit: Option<LargeEdit>) {
         self.full.iter_mut().for_each(|full| full.content.note_own_fragments(edit));

@@ -99,6 +99,20 @@ impl Premises {
         }
     }
 
+    /// Whether the update may repeat a merged record that too few relays are known to hold.
+    pub fn has_unheld(&self, kept: &Kept, update: &[u8]) -> bool {
+        let held = kept.first_unless(self.held, |_| false);
+        let mut is_found = false;
+        _ = outline(update, |part| {
+            if let Part::Inserts(ids) = part {
+                is_found = is_found
+                    || held < self.loaded
+                    || self.recent.iter().any(|(recent, mark)| *mark > held && recent.overlaps(&ids));
+            }
+        });
+        is_found
+    }
+
     /// Has the next own edit wait for all records so far. Returns whether there is any to wait for.
     pub fn rely_on_all(&mut self, kept: &Kept) -> bool {
         self.note_held(kept.first_unless(self.held, |_| false));

@@ -92,7 +92,7 @@ impl<S: Store, D: Document> Device<S, D> {
         range: Range<u64>,
     ) -> Result<Option<Piece>, Error> {
         let topic = Topic::Blob(id, blob);
-        self.check_obtainable(id, blob)?;
+        self.check_unreleased(id, blob)?;
         let first = self.chunk(id, blob, 0)?;
         let count = match blob::count(&self.core.context.rows, topic) {
             None => self.want(topic, reader, first.is_none().then_some(0..1))?,
@@ -149,33 +149,13 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn check_obtainable(&mut self, id: BoardId, blob: BlobId) -> Result<(), Error> {
+    pub(super) fn check_unreleased(&mut self, id: BoardId, blob: BlobId) -> Result<(), Error> {
         if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) && !self.is_in_version(id, blob)
         {
             self.downloads.remove(&Topic::Blob(id, blob));
             return Err(Error::NoSuchAttachment);
         }
-        match self.downloads.get(&Topic::Blob(id, blob)) {
-            Some(download) if download.is_unheard_of() => Err(Error::UnheardOfAttachment),
-            _ => Ok(()),
-        }
-    }
-
-    /// An attachment that no relay has is waited for only if the synced board has its author's note or its id.
-    pub(super) fn look_for_announcement(&mut self, id: BoardId, blob: BlobId) {
-        let (topic, now) = (Topic::Blob(id, blob), self.core.context.now());
-        if self.downloads.get(&topic).is_some_and(|it| it.needs_announcement(&self.core.context))
-            && self.board_status(id).is_synced
-            && let Some(state) = self.board_state(id)
-        {
-            // Releases before 0.6 wrote no note.
-            let is_named = |content: Vec<u8>| {
-                let has = |name: &[u8]| content.windows(name.len()).any(|it| it.eq_ignore_ascii_case(name));
-                has(blob.to_string().as_bytes()) || has(blob.bytes())
-            };
-            let is_announced = state.catalogue().has_note_of(blob) || is_named(state.encode_with(&[]));
-            self.downloads.entry(topic).and_modify(|it| it.set_announced(is_announced, now));
-        }
+        Ok(())
     }
 
     /// Has the chunks fetched, or with `None` those that the reader wanted before. Returns how many the blob has.

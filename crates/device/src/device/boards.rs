@@ -195,6 +195,11 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    /// Whether an open board may have some of `update` only from another's unsaved edit.
+    pub fn has_unheld(&self, id: BoardId, update: &[u8]) -> bool {
+        self.boards.get(&id).is_some_and(|board| board.has_unheld(update))
+    }
+
     /// Fills an open board's document afresh, without any change that was not submitted.
     pub fn revert_document(&mut self, id: BoardId) {
         self.boards.get_mut(&id).into_iter().for_each(|board| board.show_afresh(&mut self.core));
@@ -261,10 +266,9 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// The attachment, if the device has it. If not, it is fetched and
     /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
-    /// The wait ends with [`Error::UnheardOfAttachment`] if neither the open board nor the relays know the id.
     pub fn attachment(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(id, blob);
-        self.check_obtainable(id, blob)?;
+        self.check_unreleased(id, blob)?;
         if !self.downloads.contains_key(&topic) {
             let left_out = self.core.context.rows.left_out();
             let availability = blob::request(&mut self.core.context, topic);

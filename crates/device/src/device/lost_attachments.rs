@@ -2,7 +2,11 @@
 //!
 //! Each time that it subscribes to an open board, a writer asks about the last attachment that it has uploaded there.
 //! If that is lost, or the board has lost records, all that the writer holds of the group are in doubt.
+//!
+//! Witnesses tell only how many records they hold, and an interrupted upload leaves repeats. So the device counts
+//! an upload's records as it ends.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_wire::ids::MAJORITY;
@@ -10,7 +14,7 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::{BoardId, RelayId, Shards, Topic};
 
 use super::Device;
-use crate::context::Standing;
+use crate::context::{Context, Standing};
 use crate::membership::Host;
 use crate::reading::holdings::Poll;
 use crate::{Document, Store, blob};
@@ -18,6 +22,8 @@ use crate::{Document, Store, blob};
 const CHECKS_AT_ONCE: usize = 32;
 /// No relay answers for a blob that it has freed. After these the check waits for the next subscription.
 const QUESTIONS: u32 = 6;
+/// The same for a count, which nothing repeats.
+const COUNTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Checks {
@@ -25,9 +31,15 @@ pub(super) struct Checks {
     running: BTreeMap<Topic, Poll>,
     /// Those of either kind that are in doubt.
     doubted: BTreeSet<Topic>,
+    /// Uploads that have just ended.
+    counting: BTreeMap<Topic, Poll>,
 }
 
 impl Checks {
+    pub fn is_counting(&self) -> bool {
+        !self.counting.is_empty()
+    }
+
     /// They count as unsaved, so that whoever waits for the group's attachments stays until they are back.
     pub fn doubted_boards(&self) -> impl Iterator<Item = BoardId> {
         self.doubted.iter().filter_map(Topic::board)
@@ -60,6 +72,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn is_held(&self, holds: &Holds) -> bool {
+        if let Some(records) = self.core.uploaded_records(holds.topic) {
+            return blob::records_in(holds) >= records;
+        }
         let rows = &self.core.context.rows;
         // Logs that an interrupted upload has left may repeat each other, so after a loss they are not added up.
         match blob::name_of(rows, holds.topic).filter(|_| self.checks.doubted.contains(&holds.topic)) {
@@ -70,7 +85,40 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    pub(super) fn count_records(&mut self, topic: Topic) {
+        if blob::count(&self.core.context.rows, topic) > Some(1) {
+            self.checks.counting.insert(topic, Poll::new(&mut self.core.context));
+            self.core.context.agenda.touch(topic);
+        }
+    }
+
+    fn advance_count(&mut self, topic: Topic) {
+        let (context, Some(poll)) = (&mut self.core.context, self.checks.counting.get_mut(&topic)) else {
+            return;
+        };
+        let chunks = blob::count(&context.rows, topic).unwrap_or(u64::MAX);
+        let answers = context.holdings.newest(topic, poll.question);
+        let mut counts = Vec::from_iter(answers.map(|answer| blob::records_in(&answer.holds)));
+        counts.sort_unstable_by_key(|count| Reverse(*count));
+        let is_plain = counts == [chunks];
+        if !is_plain
+            && counts.len() < MAJORITY
+            && (poll.times_asked < COUNTS || !context.is_due(topic, poll.due))
+        {
+            if !counts.is_empty() && poll.times_asked == 1 {
+                poll.due = context.now();
+            }
+            return ask(poll, context, topic);
+        }
+        self.checks.counting.remove(&topic);
+        // A liar could name more than any relay will ever hold.
+        if let Some(records) = counts.get(1).filter(|records| **records > chunks) {
+            self.core.set_uploaded_records(topic, *records);
+        }
+    }
+
     pub(super) fn advance_check(&mut self, topic: Topic) {
+        self.advance_count(topic);
         let (Topic::Blob(id, blob), Some(poll)) = (topic, self.checks.running.get(&topic)) else { return };
         let is_removed = self.boards.get(&id).is_some_and(|board| board.has_released(blob));
         let holdings = &self.core.context.holdings;
@@ -99,10 +147,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
             }
             Some(_) if poll.times_asked < QUESTIONS || !context.is_due(topic, poll.due) => {
-                // The own relay nearly always has it, and asking that costs the others nothing.
-                let is_asked = |relay: &RelayId| poll.times_asked > 0 || context.relay() == Some(*relay);
-                let relays = RelayId::ALL.into_iter().filter(is_asked).collect();
-                return poll.ask_if_due(context, topic, relays);
+                return ask(poll, context, topic);
             }
             Some(_) => {}
         }
@@ -120,4 +165,11 @@ impl<S: Store, D: Document> Device<S, D> {
             context.agenda.touch(topic);
         }
     }
+}
+
+/// The own relay's answer nearly always settles it, and asking that first costs the others nothing.
+fn ask<S: Store>(poll: &mut Poll, context: &mut Context<S>, topic: Topic) {
+    let is_asked = |relay: &RelayId| poll.times_asked > 0 || context.relay() == Some(*relay);
+    let relays = RelayId::ALL.into_iter().filter(is_asked).collect();
+    poll.ask_if_due(context, topic, relays);
 }

@@ -13,6 +13,7 @@ use yrs::{Map, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
+use crate::outbox::Request;
 use crate::rows::Table;
 use crate::{
     BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Outranking, Store,
@@ -125,11 +126,17 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<bool, Error> {
         let (_, mut due) = self.due_among(id, ready)?;
         due.retain(|it| it.markers().next_back().is_none_or(|marker| !found.contains(&marker)));
-        let with_refused = self.draft_of(id, self.export(id)?.unwrap_or_default())?;
-        if let ((), Some(update)) =
-            with_refused.edit(|change| due.iter().for_each(|it| it.edit.apply(change)))
-        {
-            self.set_update_aside(id, update, self.core.standing(id.group) != Standing::Reader);
+        let (with_refused, may_be_saved) =
+            (self.export(id)?.unwrap_or_default(), self.core.standing(id.group) != Standing::Reader);
+        for it in &due {
+            // Each has a draft and so a client of its own, since it may be taken back alone.
+            if let ((), Some(update)) =
+                self.draft_of(id, with_refused.clone())?.edit(|change| it.edit.apply(change))
+            {
+                let key = Hash::of("tessellate postponed key", &(&it.edit.map, &it.edit.key));
+                let request = it.markers().next_back().map(|marker| Request { marker, key });
+                self.set_update_aside(id, update, may_be_saved, request);
+            }
         }
         self.forget_postponed(id, ready);
         Ok(!due.is_empty())

@@ -9,7 +9,7 @@ use tessellate_wire::{BoardId, StreamId, Topic};
 use super::Device;
 use crate::context::Standing;
 use crate::membership::Status;
-use crate::outbox::RefusedEdit;
+use crate::outbox::{RefusedEdit, Request};
 use crate::rows::Table;
 use crate::{Connectivity, Document, EditId, Edits, Error, Store, board};
 
@@ -49,7 +49,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
-        self.set_update_aside(id, update, false);
+        self.set_update_aside(id, update, false, None);
     }
 
     /// Follows the edits so far with a marker. A copy of the device that knows its name can
@@ -76,11 +76,23 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.counted_markers(&mut self.core, id, markers)
     }
 
-    pub(super) fn set_update_aside(&mut self, id: BoardId, update: Vec<u8>, may_be_saved: bool) {
+    pub(super) fn set_update_aside(
+        &mut self,
+        id: BoardId,
+        update: Vec<u8>,
+        may_be_saved: bool,
+        request: Option<Request>,
+    ) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
-        let refused =
-            RefusedEdit { edits, update: update.into(), release: None, may_be_saved, first_record: None };
+        let refused = RefusedEdit {
+            edits,
+            update: update.into(),
+            release: None,
+            may_be_saved,
+            first_record: None,
+            request,
+        };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }

@@ -242,7 +242,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 blob::delete(&mut context.rows, topic);
             }
             Errand::Spent(id, blob) => self.drop_spent(id, blob),
-            Errand::Doubt(id) => self.doubt_attachments(id),
+            Errand::Doubt(id) => {
+                self.core.membership.compare_epoch(context, id.group);
+                self.doubt_attachments(id);
+            }
+            Errand::Uploaded(topic) => self.count_records(topic),
             Errand::Reattach(id, blob) => self.note_attachment_added(id, blob),
             Errand::Relist(id) => self.relist(id),
             Errand::Taint(id) => {
@@ -269,7 +273,6 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.advance_check(topic);
                 self.drafts.feed(&mut self.core, &mut self.outbox, topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
-                self.look_for_announcement(id, blob);
                 let download = self.downloads.get_mut(&topic);
                 let progress = download.map(|download| download.advance(&mut self.core, id));
                 let context = &mut self.core.context;

@@ -191,6 +191,11 @@ impl Membership {
         group.sync();
     }
 
+    /// Relays have lost records, and may since have certified another epoch in place of the device's newest.
+    pub(crate) fn compare_epoch(&mut self, host: &mut impl Host, group: GroupId) {
+        self.groups.touch(group).into_iter().for_each(|group| group.fetch_own_epoch(host));
+    }
+
     pub(crate) fn resume_wishes(&mut self, group: GroupId) {
         self.groups.touch(group);
     }

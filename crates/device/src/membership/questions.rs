@@ -73,6 +73,10 @@ impl Membership {
         self.roster(host, group).is_none_or(Roster::predates_long_blob_ids)
     }
 
+    pub(crate) fn takes_unchecked_blob_ids(&mut self, host: &mut impl Host, group: GroupId) -> bool {
+        self.roster(host, group).is_none_or(Roster::predates_checked_blob_ids)
+    }
+
     /// The user of a device that is in the group, or ever could write to it.
     pub fn user_of(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<UserId> {
         self.roster(host, group)?.user_of(device)

@@ -149,6 +149,8 @@ impl Outbox {
                 counted.is_tallied(edit.edits)
                     || (counted.has_premises && edit.numbers().is_some_and(|it| counted.has(it)))
             });
+            let found = self.counted_markers(core, board, &markers_in_doubt(&core.context, board));
+            self.take_back_requests(&mut core.context.rows, board, &found.unwrap_or_default());
         }
     }
 
@@ -191,8 +193,9 @@ impl Outbox {
         } else if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
             (inquiry.ask_at, inquiry.times_asked) = (None, inquiry.times_asked + 1);
             let refused = RefusedEdit::all(&context.rows, board).into_iter();
-            let from =
+            let mut from =
                 starts(refused.filter(|edit| edit.may_be_saved).map(|it| it.numbers().unwrap_or(it.edits)));
+            from.extend(markers_in_doubt(context, board).into_iter().map(|marker| (marker, 0)));
             self.ask_fenced(context, board, from, true);
             context.agenda.touch(Topic::Board(board));
         }
@@ -226,7 +229,8 @@ impl Outbox {
 
     /// A device that may still read finds out by syncing.
     fn has_doubts<S: Store>(&self, core: &Core<S>, board: BoardId) -> bool {
-        self.edits_that_may_be_saved(board) > 0 && core.standing(board.group) == Standing::Out
+        self.edits_that_may_be_saved(board) > 0
+            && matches!(core.standing(board.group), Standing::Out | Standing::Unknown)
     }
 
     fn counted<S: Store>(&self, core: &mut Core<S>, board: BoardId) -> Option<Counted> {
@@ -250,6 +254,11 @@ impl Outbox {
                 .is_some_and(|premises| premises.iter().all(|record| epochs.precedes(record, u64::MAX)));
         Some(Counted { fenced, tallied: counts.into_iter().collect(), has_premises })
     }
+}
+
+fn markers_in_doubt<S: Store>(context: &Context<S>, board: BoardId) -> Vec<StreamId> {
+    let in_doubt = RefusedEdit::all(&context.rows, board).into_iter().filter(|edit| edit.may_be_saved);
+    in_doubt.filter_map(|edit| Some(edit.request?.marker)).collect()
 }
 
 fn marker<S>(core: &Core<S>, stream: StreamId) -> Edits {

@@ -130,7 +130,7 @@ impl Outbox {
         let mut stream = core.context.new_stream();
         stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
         let name = Name { author: core.id, stream, salt: core.context.rng.random() };
-        let (long, chunks) = chunk_cargo(core.id, name, &update, ChunkHome::Outbox);
+        let (_, long, chunks) = chunk_cargo(name, &update, ChunkHome::Outbox);
         let blob = long.bytes().first_chunk().filter(|_| is_short).map_or(long, |id| BlobId::Short(*id));
         chunks.for_each(|chunk| self.push(&mut core.context, Topic::Blob(board, blob), chunk));
         (self.push_in_stream(core, board, update, Some(blob)), blob)

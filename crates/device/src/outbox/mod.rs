@@ -31,11 +31,12 @@ use tessellate_wire::hold::{self, HOLDS_STREAM, MAX_HOLDS};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{SAVED_RELAYS, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
+use tessellate_wire::merkle::Tree;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::retired::{ENTRIES_PER_RECORD, Retired};
 use tessellate_wire::tally::{COUNTS_PER_RECORD, TALLY_STREAM, Tally};
-use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Hash, Map, Set, Shards, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, Hash, Map, Set, Shards, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
@@ -43,14 +44,14 @@ use self::fenced::Inquiry;
 pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
 use self::second_opinion::{Hold, Opinion};
-pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
+pub(crate) use self::set_aside::{RefusedEdit, Request};
 use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
 pub(crate) use self::versions::Upload;
-use crate::blob_name::Name;
-use crate::context::{Context, Core, Standing};
+use crate::blob_name::{Name, leaf};
+use crate::context::{Context, Core, Errand, Standing};
 use crate::fragment::LargeEdit;
 use crate::membership::{Host, Status};
 use crate::rows::Table;
@@ -200,7 +201,7 @@ impl Outbox {
         holds: &[hold::Hold],
     ) -> BlobId {
         let name = Name { author: core.id, stream: SNAPSHOT_STREAM, salt: core.context.rng.random() };
-        let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
+        let (_, blob, chunks) = chunk_cargo(name, content, ChunkHome::Outbox);
         let (topic, epoch) = (Topic::Blob(board, blob), core.epoch(board.group).unwrap_or(0));
         let retired = retired.0.chunks(ENTRIES_PER_RECORD).map(|part| (StreamId([0; 8]), encode(part)));
         let tally = tally.0.chunks(COUNTS_PER_RECORD).map(|part| (TALLY_STREAM, encode(part)));
@@ -223,7 +224,7 @@ impl Outbox {
         home: ChunkHome,
     ) -> BlobId {
         let name = Name { author: core.id, stream, salt: core.context.rng.random() };
-        let (blob, cargo) = chunk_cargo(core.id, name, content, home);
+        let (name, blob, cargo) = chunk_cargo(name, content, home);
         let topic = Topic::Blob(board, blob);
         if home == ChunkHome::Blob {
             blob::store(&mut core.context.rows, topic, name, content);
@@ -426,6 +427,7 @@ impl Outbox {
         queue.drop_settled(&mut core.context, &mut self.awaited);
         if is_attachment && queue.entries.is_empty() {
             core.list_attachment(topic);
+            core.context.errands.push_back(Errand::Uploaded(topic));
         }
         if queue.report_local(&mut core.context) {
             self.awaiting_disk.insert(topic);
@@ -565,16 +567,16 @@ impl Outbox {
     }
 }
 
-fn chunk_cargo(
-    sender: DeviceId,
-    name: Name,
-    content: &Bytes,
-    home: ChunkHome,
-) -> (BlobId, impl Iterator<Item = Cargo>) {
-    let (blob, paths) = name.bind(sender, blob::chunks(content).map(|(.., data)| data));
-    let cargo = blob::chunks(content).zip(paths).map(move |((index, count, data), path)| {
+/// An attachment's name comes back with another salt.
+fn chunk_cargo(name: Name, content: &Bytes, home: ChunkHome) -> (Name, BlobId, impl Iterator<Item = Cargo>) {
+    let tree = Tree::new(blob::chunks(content).map(|(.., data)| leaf(&data)).collect());
+    let is_attachment = home == ChunkHome::Blob && name.id(tree.root()).version_epoch().is_none();
+    let name = if is_attachment { name.checked(tree.root()) } else { name };
+    let blob = name.id(tree.root());
+    let cargo = blob::chunks(content).map(move |(index, count, data)| {
+        let path = name.path(name.author, &tree, index);
         let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
         Cargo::Chunk { stream: name.stream, index, count, data, path }
     });
-    (blob, cargo)
+    (name, blob, cargo)
 }

@@ -151,6 +151,7 @@ impl Outbox {
                 release: removal_in(&cargo),
                 may_be_saved: has_joined,
                 first_record: first_record.take().filter(|_| carrier_of(&cargo).is_none()),
+                request: None,
             };
             self.set_edit_aside(&mut context.rows, board, &edit);
             refused.push(edit.update);

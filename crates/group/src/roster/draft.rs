@@ -127,7 +127,7 @@ impl<'a> Draft<'a> {
             draft.roster.standing.fourth.get_or_insert_with(first);
         }
         if rules >= 5 && before.fifth().is_none() {
-            draft.take_up_fifth();
+            draft.take_up_fifth(before.epochs == 0);
         }
         if rules >= 3 && before.oldest_rules() < 3 {
             draft.mark_lacking(previous);

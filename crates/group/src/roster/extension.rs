@@ -27,6 +27,8 @@ pub(crate) struct Standing {
 /// What version 5 has added.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fifth {
+    /// The group's first epoch was under these rules or later ones.
+    pub is_from_founding: bool,
     /// An epoch by which each member had joined, if its seats may not show that.
     pub admitted_by: BTreeMap<UserId, u64>,
     /// The users who have used each open link.

@@ -52,6 +52,11 @@ impl Roster {
         self.fourth().is_none_or(|fourth| fourth.since > 0)
     }
 
+    /// Whether a release before 0.7 could ever write to the group, and so give an attachment an id with no check.
+    pub fn predates_checked_blob_ids(&self) -> bool {
+        self.fifth().is_none_or(|fifth| !fifth.is_from_founding)
+    }
+
     fn devices(&self) -> impl Iterator<Item = DeviceId> {
         self.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).map(|(device, _)| device)
     }
@@ -62,8 +67,8 @@ impl Draft<'_> {
         self.roster.standing.fifth.as_deref_mut()
     }
 
-    pub(super) fn take_up_fifth(&mut self) {
-        self.roster.standing.fifth = Some(Box::default());
+    pub(super) fn take_up_fifth(&mut self, is_from_founding: bool) {
+        self.roster.standing.fifth = Some(Box::new(Fifth { is_from_founding, ..Fifth::default() }));
         self.take_over_joinings();
         self.take_over_link_users();
     }

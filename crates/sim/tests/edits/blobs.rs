@@ -197,7 +197,6 @@ fn an_attachment_whose_author_is_away_is_waited_for_without_a_fuss() {
     let ([ann, bob], group) = team(&mut world);
     world.isolate(ann);
     let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 100_000])).unwrap();
-    world.set(bob, group, "image", &blob.to_string());
     let wait_a_minute = |world: &mut World| {
         for _ in 0..60 {
             assert_eq!(world.act(bob, |core| core.attachment(group.first_board(), blob)), Ok(None));

@@ -16,7 +16,7 @@ use crate::{count_events, meter, request_from, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn records_at(world: &mut World, seat: usize, topic: Topic) -> u64 {
+pub fn records_at(world: &mut World, seat: usize, topic: Topic) -> u64 {
     let owner = world.federation().owner(relay(seat), topic.shard());
     world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum()
 }

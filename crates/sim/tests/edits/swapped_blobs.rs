@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tessellate_device::Error;
-use tessellate_device::membership::{Host, Role};
-use tessellate_sim::{Dev, Fate, PLAINTEXT, Unsealed, World, relay};
+use tessellate_device::membership::{Change, Host, Role};
+use tessellate_sim::{Dev, Fate, PLAINTEXT, Setup, Unsealed, World, relay};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::{BlobId, GroupId, Hash, Rng, StreamId, Topic, encode};
+use tessellate_wire::{BlobId, Features, GroupId, Hash, Rng, StreamId, Topic, encode};
 
 use crate::snapshots::{self, ask_for_snapshot, await_trim, notices_from, trimmed_at, write};
 use crate::{add_member, meter, move_to, team};
@@ -190,37 +190,34 @@ fn swap_an_unbound_attachment(mut world: World) -> Option<Vec<u8>> {
 fn an_id_that_nobody_has_made_is_no_attachment() {
     let mut world = World::new(6);
     let ([ann], group) = team(&mut world);
-    let has_ended = |world: &mut World| {
-        world.run_for(Duration::from_secs(1));
-        world.act(ann, |core| core.attachment(group.first_board(), BlobId::Long([7; 32]))).is_err()
-    };
-    assert!(world.run_within(Duration::from_secs(60), has_ended), "the call waits");
+    assert!(is_denied(&mut world, ann, group, BlobId::Long([7; 32])), "the call waits");
 }
 
-/// Asks as often as a waiting call does.
-fn outcome_within(
-    world: &mut World,
-    reader: Dev,
-    group: GroupId,
-    blob: BlobId,
-    seconds: u64,
-) -> Option<Result<Vec<u8>, Error>> {
-    (0..4 * seconds).find_map(|_| {
-        world.run_for(Duration::from_millis(250));
-        world.act(reader, |core| core.attachment(group.first_board(), blob)).transpose()
+fn is_denied(world: &mut World, reader: Dev, group: GroupId, blob: BlobId) -> bool {
+    world.run_within(Duration::from_secs(60), |world| {
+        world.run_for(Duration::from_secs(1));
+        world.act(reader, |core| core.attachment(group.first_board(), blob)) == Err(Error::NoSuchAttachment)
     })
 }
 
 #[test]
-fn an_attachment_that_was_unheard_of_comes_once_its_author_is_online() {
+fn an_offline_authors_id_is_waited_for_unless_a_digit_of_it_is_wrong() {
     let mut world = World::new(6);
     let ([ann, bob], group) = team(&mut world);
     world.isolate(bob);
-    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
-    assert_eq!(outcome_within(&mut world, ann, group, blob, 60), Some(Err(Error::UnheardOfAttachment)));
-    world.heal();
-    world.run_for(Duration::from_secs(2));
-    assert_eq!(outcome_within(&mut world, ann, group, blob, 60), Some(Ok(vec![7])));
+    let board = group.first_board();
+    let whole = world.act(bob, |core| core.add_attachment(board, &[7])).unwrap();
+    let streamed = world.act(bob, |core| {
+        let draft = core.begin_attachment(board)?;
+        core.extend_attachment(board, draft, &vec![7; 1 << 20])?;
+        core.finish_attachment(board, draft)
+    });
+    for blob in [whole, streamed.unwrap()] {
+        let mut mistyped: [u8; 32] = blob.bytes().try_into().unwrap();
+        mistyped[11] ^= 0x10;
+        assert!(is_denied(&mut world, ann, group, BlobId::Long(mistyped)));
+        assert!(!is_denied(&mut world, ann, group, blob));
+    }
 }
 
 /// The reader cannot tell it from an id that nobody has made.
@@ -235,24 +232,13 @@ fn an_attachment_of_an_offline_author_is_waited_for_although_the_board_does_not_
 }
 
 #[test]
-fn an_id_is_waited_for_while_the_board_names_it_or_most_relays_are_down() {
-    let mut world = World::new(6);
+fn any_id_is_waited_for_in_a_group_that_release_0_6_could_once_write_to() {
+    let mut world = World::with(Setup { features: Features::NONE, ..Setup::new(6) });
     let ([ann], group) = team(&mut world);
-    let [named, other] = [7, 8].map(|byte| BlobId::Long([byte; 32]));
-    world.set(ann, group, "image", &named.to_string());
-    assert_eq!(outcome_within(&mut world, ann, group, named, 90), None);
-    (2..5).for_each(|seat| world.kill(relay(seat)));
-    assert_eq!(outcome_within(&mut world, ann, group, other, 90), None);
-}
-
-#[test]
-fn an_attachment_that_waits_for_room_is_waited_for_although_no_edit_names_it() {
-    let mut world = crate::space::with_quota(8 << 20);
-    let ([ann, bob], group) = team(&mut world);
-    world.act(bob, |core| core.add_attachment(group.first_board(), &vec![7; 9 << 20])).unwrap();
-    world.run_for(Duration::from_secs(30));
-    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
-    assert_eq!(outcome_within(&mut world, ann, group, blob, 90), None);
+    world.turn_on(Features::SAFEGUARDS).unwrap();
+    world.run_for(Duration::from_secs(5));
+    (0..2).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    assert!(!is_denied(&mut world, ann, group, BlobId::Long([7; 32])));
 }
 
 #[test]

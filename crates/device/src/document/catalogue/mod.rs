@@ -89,6 +89,16 @@ impl Catalogue {
         }
     }
 
+    /// Takes the other versions off an update's list. They stay as drafts, which hold their attachments and give way
+    /// to any listing. Without a name, none is ended for want of its maker.
+    pub fn listing_only(update: Vec<u8>, is_held: impl Fn(BlobId) -> bool) -> Vec<u8> {
+        let mut catalogue = Catalogue::in_update(&update).unwrap_or_default();
+        let others =
+            catalogue.versions.iter_mut().filter(|(blob, entry)| entry.is_uploaded && !is_held(**blob));
+        let unlisted = others.map(|(_, entry)| (entry.is_uploaded, entry.name) = (false, None)).count();
+        if unlisted > 0 { super::with_catalogue(&update, catalogue) } else { update }
+    }
+
     pub fn into_update(self) -> Vec<u8> {
         Union { catalogue: self, ..Union::default() }.encode()
     }

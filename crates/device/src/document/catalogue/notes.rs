@@ -46,10 +46,6 @@ impl Catalogue {
         Catalogue::of_attachments([(blob, Ticks { added: IN_NO_VERSION, ..Ticks::default() })])
     }
 
-    pub fn has_note_of(&self, attachment: BlobId) -> bool {
-        self.attachments.contains_key(&attachment)
-    }
-
     /// Whether an update says nothing else.
     pub fn is_only_adding(update: &[u8]) -> bool {
         // Most have blocks, and need not be read.

@@ -39,6 +39,8 @@ pub(super) struct CatchUp {
     denials: RelaySet,
     pub retry: Retry,
     pub fetched_at: Option<Time>,
+    /// Since the group was deleted.
+    pub has_reconnected: bool,
     /// The newest epoch carried to the relay in this session.
     carried: Option<u64>,
     /// Edits wait meanwhile, since nobody could read one that is saved without its epoch.
@@ -117,6 +119,10 @@ impl Group {
 
     pub fn is_offered_epochs(&self) -> bool {
         self.catch_up.offer.is_some()
+    }
+
+    pub fn fetch_own_epoch(&self, host: &mut dyn Host) {
+        ask(host, self.id(), EpochRequest::Fetch { from: self.info().epoch, leaf: None });
     }
 
     pub(super) fn note_offer(&mut self, epoch: u64) {

@@ -304,6 +304,7 @@ impl Group {
 
     pub fn handle_connected(&mut self) {
         self.catch_up.handle_connected();
+        self.catch_up.has_reconnected = self.info().status == Status::Deleted;
         self.key_search.retry.repeat();
         if let Some(replica) = self.acting_replica() {
             replica.committer.stop();
@@ -413,6 +414,7 @@ impl Group {
             ],
             Status::Joining | Status::Removed => vec![self.advance_joining(context)],
             Status::Deleted | Status::Forked => {
+                self.compare_deletion(context.host);
                 self.abandon_wishes(context);
                 Vec::new()
             }

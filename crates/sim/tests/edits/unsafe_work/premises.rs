@@ -150,10 +150,17 @@ fn an_edit_waits_for_the_copy_of_its_premise_beside_a_marker_or_an_objection() {
 
 #[test]
 fn an_edit_stays_unsaved_while_a_full_quota_keeps_out_the_copy_of_its_premise() {
-    let (mut world, [ann, _], group) = read_a_lone_paste_in(crate::space::with_quota(1_150_000), |_| {});
+    let (mut world, [ann, cat], group) = read_a_lone_paste_in(crate::space::with_quota(1_150_000), |_| {});
     let edit = world.set(ann, group, "word", "ann");
     world.run_for(seconds(15));
     let later = world.set(ann, group, "later", "ann");
     assert!(!world.run_within(seconds(600), |world| world.is_saved(edit) || world.is_saved(later)));
     assert!(crate::space::is_refused(&world, ann));
+
+    world.limits.group_stored_bytes = 8 << 20;
+    (1..5).for_each(|seat| world.restart(relay(seat)));
+    assert!(world.run_within(seconds(300), |world| world.is_saved(later)), "it stays unsaved with room");
+    world.destroy(ann);
+    world.start(cat);
+    ["word", "paste", "later"].into_iter().for_each(|key| await_key(&mut world, cat, group, key));
 }

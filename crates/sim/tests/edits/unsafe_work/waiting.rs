@@ -177,6 +177,24 @@ fn find_postponed_edit_made_beside(relays: usize) {
         Some(markers.clone()),
         "a saved edit is not found"
     );
+
+    // A question may meet no evidence, and is then repeated. Nobody has made the second edit.
+    let edit = KeyEdit { map: "map".into(), key: "other".into(), value: Some("2".into()) };
+    let both = [ready[0].clone(), Postponed { edit, ids: vec!["2".into()], contest: None }];
+    world.isolate(backup);
+    assert_eq!(world.act(backup, |core| core.refuse_postponed(board, &both, &[])), Ok(true));
+    world.run_for(seconds(1));
+    world.restart(backup);
+    world.open(backup, board);
+    world.heal();
+    world.run_for(seconds(30));
+    let mut copy = tessellate_device::YrsDocument::new(1);
+    tessellate_device::Document::apply(&mut copy, &world.device(backup).export(board).unwrap().unwrap())
+        .unwrap();
+    let refused = world.device(backup).refused_edits(board).unwrap();
+    let has = |(_, update): &(_, Vec<u8>), key: &[u8]| update.windows(key.len()).any(|it| it == key);
+    assert!(!refused.iter().any(|it| has(it, b"key")), "a saved edit is called refused");
+    assert!(refused.len() == 1 && has(&refused[0], b"other") && !copy.is_missing_dependencies());
 }
 
 #[test]

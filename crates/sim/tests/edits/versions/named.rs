@@ -224,3 +224,19 @@ fn its_maker_uploads_a_version_again_after_all_relays_are_restored_from_earlier_
     sync(&mut world, bob, group);
     assert_eq!(view(&mut world, bob, group, version)["note"], "work");
 }
+
+#[test]
+fn restored_relays_list_a_later_version_only_once_a_writer_that_has_it_is_back() {
+    let (mut world, [ann, bob, _], group, version) =
+        crate::restored_relays::restore_after(|world, [ann, ..], group| {
+            world.set(ann, group, "note", "work");
+            save(world, ann, group).unwrap()
+        });
+    world.start(bob);
+    world.run_for(ms(60_000));
+    assert_eq!(super::list(&mut world, bob, group), [], "it is listed but gone");
+    world.start(ann);
+    world.run_for(ms(60_000));
+    assert_eq!(super::list(&mut world, bob, group)[0].name.as_deref(), Some(tessellate_sim::PLAINTEXT));
+    assert_eq!(view(&mut world, bob, group, version)["note"], "work");
+}
