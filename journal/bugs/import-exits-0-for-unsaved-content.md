@@ -13,4 +13,6 @@ We chose an edit over a wait in the command, since an edit is stored. So it outl
 
 **Cost.** One record of about 160 bytes, if the board has merged something that no round of witnesses has confirmed. The SDK's `import` and `restore_version` may now return an edit where they returned `None`.
 
-**Not for a provider's document.** Its `saved` speaks of this device's work, and does not wait for another's unsaved edit that a preloaded document has too. Most such documents are caches, so the empty edit would give a mere reader unsaved work offline, and refused work after a removal.
+**A provider's document** had the same fault, if it came with content that the board had from another's unsaved edit. Most such documents are caches, and an empty edit at once would give a mere reader unsaved work offline, and refused work after a removal.
+So a writer's provider only stays `local` while some of that content may be in records that too few relays are known to hold. It makes the empty edit if that is still so once the board is synced.
+The test is "a document that comes with another's unsaved edit is not called saved before that is". It costs a pass over the document at its first catch-up, and offline such a cache can be `local` where it was `saved`.

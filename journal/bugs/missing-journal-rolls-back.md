@@ -24,4 +24,6 @@ There `fsync` hands data to the drive, and only `fcntl(F_FULLFSYNC)` empties the
 | LevelDB 1.20, in `classic-level` 3 | `fdatasync` is defined as `fsync`, and no source file names `F_FULLFSYNC`. | After each commit the package syncs a file of its own, for which libuv uses `F_FULLFSYNC`. That flushes the whole drive. |
 
 **What is left.** LevelDB deletes a log or a table after a plain `fsync` of what replaces it, on its own thread. A power cut before the next commit could keep the deletion and lose the replacement, if the drive reorders them.
-The count of commits, or LevelDB itself, then reports damage. Closing that takes a newer LevelDB in `classic-level`.
+The count of commits, or LevelDB itself, then reports damage. The package also flushes the drive after opening, shredding and closing, which leaves only the compactions that LevelDB starts by itself.
+Closing that takes a newer LevelDB, and `classic-level` 3.0.0 is still the newest. Hard links could keep the old files until the next flush, but every start after a crash would then have to roll the manifest back. We did not put that on a platform that no test runs on.
+No test can show the fault, since it takes a Mac and a drive that reorders writes.

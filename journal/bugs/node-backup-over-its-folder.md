@@ -13,4 +13,13 @@ File numbers alone would not do, since a crash during a start also leaves a late
 
 **Cost.** A start reads the manifest twice.
 
-**What is left.** A backup that was taken while the device ran, and is copied back before its next start, has no later manifest beside it. It is still reported as damage, until it is copied to an empty folder. That has no test yet.
+**A backup of a running device** that is copied back before the next start has no later manifest beside it. But it brings its own file `last-commit`, which then lacks even the commit before the stray log's first. Damage leaves that file current, so this now counts as the second sign.
+
+**The first fix could delete a live log,** as a model tester suspected. LevelDB keeps a later manifest, so that sign stayed after a restore. Two sound states then looked like a gap:
+
+| State | Change |
+|---|---|
+| The first log is empty, and a compaction has noted a sequence number from the second in the manifest. | A log may begin before that number. |
+| A power cut has taken an unsynced write from the end of the first log. | Every write is synced. |
+
+Later manifests are now also deleted once the store has opened. The two tests after the one above show the backup and the first state.

@@ -278,6 +278,53 @@ test('a backup that is copied over a later state of its folder opens as it was',
   });
 });
 
+const WITH_STORE = `
+  import { randomBytes } from 'node:crypto';
+  import { cpSync, readFileSync, readdirSync, writeFileSync, appendFileSync } from 'node:fs';
+  const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
+  const put = (store, row, bytes = 1) => store.commit([[Uint8Array.of(row), randomBytes(bytes)]]);
+  const countRows = async (folder) => {
+    const store = await LevelDb.claim(folder).catch(({ message }) => console.log(message));
+    if (store) console.log((await store.readKeys([Uint8Array.of(0), Uint8Array.of(255)])).length);
+    await store?.close();
+  };`;
+
+test('so does a backup of a running device that is copied back before the next start', async () => {
+  const script = `
+    const store = await LevelDb.claim('hot');
+    await put(store, 0);
+    cpSync('hot', 'hot-backup', { recursive: true });
+    // LevelDB begins a new log after 4 MiB.
+    for (let row = 1; row < 8; row++) await put(store, row, 1 << 20);
+    await store.close();
+    cpSync('hot-backup', 'hot', { recursive: true });
+    await countRows('hot');`;
+  assert.deepEqual(await output(WITH_STORE + script), ['1']);
+});
+
+test('a later manifest costs no log that follows an empty one', async () => {
+  // A kill leaves this if a compaction ends between the start of a log and the retirement of the last.
+  const script = `
+    await countRows('stale');
+    const store = await LevelDb.claim('stale');
+    await put(store, 0);
+    await store.close();
+    const pathOf = (ending) => 'stale/store/' + readdirSync('stale/store').find((file) => ending.test(file));
+    const log = readFileSync(pathOf(/\\.log$/));
+    writeFileSync(pathOf(/\\.log$/), '');
+    writeFileSync('stale/store/000050.log', log);
+    const edit = Uint8Array.of(1, 4, Number(log.readBigUInt64LE(7)) + 1);
+    let crc = ~0;
+    for (const byte of edit) for (let bit = (crc ^= byte, 0); bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
+    const header = Buffer.of(0, 0, 0, 0, 2, 0);
+    header.writeUInt32LE((((~crc >>> 15) | (~crc << 17)) + 0xa282ead8) >>> 0);
+    appendFileSync(pathOf(/^MANIFEST/), Buffer.concat([header, edit]));
+    writeFileSync('stale/store/MANIFEST-000099', '');
+    await countRows('stale');
+    console.log(readdirSync('stale/store').filter((file) => file.startsWith('MANIFEST')).length);`;
+  assert.deepEqual(await output(WITH_STORE + script), ['0', '1', '1']);
+});
+
 test('a store goes on, and opens again, on a disk that has no room for its compactions', async (context) => {
   const onSmallDisk = (...command: string[]) =>
     run(

@@ -609,6 +609,37 @@ test('with three relays paused it is cut off but saves; with four it does not cl
   await shows(bo.page, { two: 'relays', one: 'relay' });
 });
 
+test("a document that comes with another's unsaved edit is not called saved before that is", async () => {
+  const [ada] = await pair(world, root);
+  const relays = await ada.page.evaluate(() => client.connectivity.relays);
+  const others = relays.filter(({ current }) => !current).map(({ name }) => name);
+  const [native, board] = [
+    await world.nativeUser('lone-author'),
+    await ada.page.evaluate(() => provider.board.id),
+  ];
+  await ada.page.evaluate((user) => provider.board.add([user], 'editor'), native.user);
+  await native.command('board', 'show', board);
+  let setting: Promise<string> | undefined;
+  try {
+    for (const name of others) world.signalRelay(name, 'SIGSTOP');
+    const relay = relays.find(({ current }) => current)?.name ?? '';
+    setting = native.command('board', 'set', board, 'lone', 'value', '--relay', relay);
+    await becomes(ada.page, () => provider.doc.getMap('board').get('lone'), 'value');
+    const state = await ada.page.evaluate(async () => {
+      const copy = new lib.Y.Doc();
+      lib.Y.applyUpdate(copy, lib.Y.encodeStateAsUpdate(provider.doc));
+      globalThis.provider = new lib.TessellateProvider(client, provider.board.id, copy);
+      while (provider.saveState === 'saving') await new Promise((resolve) => setTimeout(resolve, 20));
+      return provider.saveState;
+    });
+    assert.equal(state, 'local');
+  } finally {
+    for (const name of others) world.signalRelay(name, 'SIGCONT');
+    await setting;
+  }
+  await becomes(ada.page, () => provider.saveState, 'saved');
+});
+
 test('everything called saved outlives its authors, though two relays die under load', async () => {
   const [ada, bo] = await pair(world, root);
   const link = await ada.page.evaluate(() => provider.board.createInvite('viewer'));

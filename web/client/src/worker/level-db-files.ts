@@ -32,23 +32,41 @@ interface Manifest {
 
 /**
  * The logs that are left of a later state, once a backup has been copied over the folder. LevelDB would apply them to
- * the backup. A gap between logs may also be damage, so the later state's manifest must be there too.
+ * the backup. A gap between logs may also be damage, so something else must show the later state: its manifest, or
+ * batches that `isUnknown` to the backup's other files.
  */
-export async function strayLogs(folder: string): Promise<string[]> {
+export async function strayLogs(
+  folder: string,
+  isUnknown: (batches: Buffer[]) => boolean,
+): Promise<string[]> {
   const [files, manifest] = [await readdir(folder), await readManifest(folder)];
-  if (!files.some((file) => file.startsWith('MANIFEST-') && numberOf(file) > manifest.number)) return [];
   const logs = files.filter((file) => /^\d+\.log$/.test(file) && numberOf(file) >= manifest.firstLog);
+  if (logs.every((log) => numberOf(log) === manifest.firstLog)) return [];
   logs.sort((one, other) => numberOf(one) - numberOf(other));
-  let next = manifest.lastSequence + 1;
+  const hasLaterManifest = files.some((file) => isLaterManifest(file, manifest));
+  let next: number | undefined;
   for (const [index, log] of logs.entries()) {
     const batches = recordsIn(await readFile(join(folder, log)));
     const [first, last] = [batches[0], batches.at(-1)];
     if (!first || !last) continue;
-    if (numberOf(log) > manifest.firstLog && Number(first.readBigUInt64LE()) !== next)
+    const start = Number(first.readBigUInt64LE());
+    // A compaction notes the latest sequence number in the manifest, whichever log has that.
+    const follows = next === undefined ? start <= manifest.lastSequence + 1 : start === next;
+    if (numberOf(log) > manifest.firstLog && !follows && (hasLaterManifest || isUnknown(batches)))
       return logs.slice(index);
     next = Number(last.readBigUInt64LE()) + last.readUInt32LE(8);
   }
   return [];
+}
+
+/** LevelDB keeps those, and they would pass for the sign of another restore. */
+export async function laterManifests(folder: string): Promise<string[]> {
+  const [files, manifest] = [await readdir(folder), await readManifest(folder)];
+  return files.filter((file) => isLaterManifest(file, manifest));
+}
+
+function isLaterManifest(file: string, manifest: Manifest): boolean {
+  return file.startsWith('MANIFEST-') && numberOf(file) > manifest.number;
 }
 
 /** The tables of a compaction that failed. LevelDB deletes them only once it has opened, for which it needs room. */

@@ -6,6 +6,7 @@ import {
   type FileHandle,
   mkdir,
   open as openFile,
+  readFile,
   readdir,
   rename,
   rm,
@@ -21,7 +22,7 @@ import { TessellateError, messageOf, storageCleared } from '../errors.js';
 import type { KeyRange, Write } from './core.js';
 import { type Database, type LateEdit, notShredded } from './disk.js';
 import { overlap, rangeOf } from './keys.js';
-import { strayLogs, unfinishedTables } from './level-db-files.js';
+import { laterManifests, strayLogs, unfinishedTables } from './level-db-files.js';
 import { Turns } from './turns.js';
 
 type Level = ClassicLevel<Uint8Array, Uint8Array>;
@@ -36,6 +37,8 @@ const IS_CLEAN = keyOf(SHREDDED, Uint8Array.of(1));
 const ENDS = [keyOf(ROW), keyOf(0xff)] as const;
 /** A file in the store's folder with the number of a commit that was synced. */
 const LAST_COMMIT = 'last-commit';
+/** A write that a power cut took from the end of a log would leave a gap before the next, as a restore does. */
+const SYNCED = { sync: true };
 /** For what the device writes during a compaction. */
 const SPARE_BYTES = 8 << 20;
 /** The least that LevelDB allows. It maps each open table into memory. */
@@ -57,10 +60,11 @@ export class LevelDb implements Database {
     try {
       level = await openStore(folder);
       file = await openFile(join(level.location, LAST_COMMIT), constants.O_RDWR | constants.O_CREAT, 0o600);
+      await flushDrive(file);
       if (isForReading) return new LevelDb(gate, level, file, 0);
       const count = await countCommits(level, file);
       // A new store has nothing to shred.
-      if ((await level.keys({ limit: 1 }).all()).length === 0) await level.put(IS_CLEAN, number(0));
+      if ((await level.keys({ limit: 1 }).all()).length === 0) await level.put(IS_CLEAN, number(0), SYNCED);
       return new LevelDb(gate, level, file, count);
     } catch (error) {
       await Promise.all([level?.close(), file?.close()]);
@@ -137,17 +141,23 @@ export class LevelDb implements Database {
       if (!(await hasRoomForCopy(this.level.location))) throw notShredded('the disk has too little room');
       // The first round may only move the log into a table. In the second, the new deletions pull that table in.
       for (let round = 0; round < 2; round++) {
-        await this.level.batch(ENDS.map((key) => ({ type: 'del', key })));
+        await this.level.batch(
+          ENDS.map((key) => ({ type: 'del', key })),
+          SYNCED,
+        );
         await this.level.compactRange(...ENDS);
       }
       // Reads that began meanwhile have held on to old tables. Even a compaction of nothing deletes those.
       await this.reads.take(() => this.level.compactRange(ENDS[1], ENDS[1]));
-      await this.level.put(IS_CLEAN, number(0));
+      await this.level.put(IS_CLEAN, number(0), SYNCED);
+      await flushDrive(this.lastCommit);
     });
   }
 
   async close(): Promise<void> {
     await this.shreddings.take(() => this.reads.take(() => this.level.close()));
+    // Every commit has been flushed already, so a failure here must not keep the folder locked.
+    await flushDrive(this.lastCommit).catch(() => undefined);
     await this.lastCommit.close();
     await this.gate.close();
   }
@@ -172,13 +182,12 @@ export class LevelDb implements Database {
       { type: 'del', key: keyOf(COMMIT, last) },
       { type: 'put', key: keyOf(COMMIT, next), value: next },
     );
-    await this.level.batch(operations, { sync: true }).catch(async (error: unknown) => {
+    await this.level.batch(operations, SYNCED).catch(async (error: unknown) => {
       if (!lacksRoom(error)) throw error;
       await this.reopen();
-      await this.level.batch(operations, { sync: true });
+      await this.level.batch(operations, SYNCED);
     });
-    // LevelDB's sync stops at the drive's cache there. Node.js flushes all of that, whichever file it is given.
-    if (process.platform === 'darwin') await this.lastCommit.sync();
+    await flushDrive(this.lastCommit);
     // It needs no sync of its own: an older number only notices less.
     writeSync(this.lastCommit.fd, next, 0, NUMBER_BYTES, 0);
     // Writes to a deleted file succeed.
@@ -208,6 +217,14 @@ async function openGate(folder: string): Promise<Level> {
   });
   await rm(join(folder, 'erased'), { recursive: true, force: true });
   return gate;
+}
+
+/**
+ * On macOS, LevelDB's sync stops at the drive's cache. Node.js flushes all of that, whichever file it is given.
+ * Call it after each commit, and whenever LevelDB has replaced files.
+ */
+async function flushDrive(file: FileHandle): Promise<void> {
+  if (process.platform === 'darwin') await file.sync();
 }
 
 function ballastIn(folder: string): string {
@@ -251,12 +268,32 @@ async function openStore(folder: string): Promise<Level> {
   // LevelDB would start a new database, and delete the tables.
   if (!files.includes('CURRENT') && files.some((file) => /\.(ldb|log)$/.test(file)))
     throw new TessellateError('store-failed', `${location} is damaged: its file CURRENT is missing`);
+  const noted = await readFile(join(location, LAST_COMMIT)).catch(() => undefined);
   // If the files cannot be read, LevelDB says why.
-  await remove(location, await strayLogs(location).catch(() => []));
+  await remove(location, await strayLogs(location, (log) => beginsAfter(log, noted)).catch(() => []));
   const level = await open(folder, 'store');
+  await remove(location, await laterManifests(location).catch(() => []));
   if ((await stat(ballastIn(folder)).catch(() => undefined))?.size !== BALLAST_BYTES)
     await writeFile(ballastIn(folder), randomBytes(BALLAST_BYTES)).catch(() => undefined);
   return level;
+}
+
+/** Whether not even the commit before a log's first was noted. Each is, unless the note has come from a backup. */
+function beginsAfter(batches: Buffer[], noted: Buffer | undefined): boolean {
+  // A commit ends with a put of its number, under a key that ends with the same.
+  const ending = (value: Uint8Array) =>
+    Buffer.concat([
+      Uint8Array.of(1, 1 + NUMBER_BYTES),
+      keyOf(COMMIT, value),
+      Uint8Array.of(NUMBER_BYTES),
+      value,
+    ]);
+  const first = batches.find((batch) => {
+    const expected = ending(batch.subarray(-NUMBER_BYTES));
+    return batch.subarray(-expected.length).equals(expected);
+  });
+  if (!first || noted?.length !== NUMBER_BYTES) return false;
+  return noted.readUIntBE(0, NUMBER_BYTES) + 1 < first.readUIntBE(first.length - NUMBER_BYTES, NUMBER_BYTES);
 }
 
 /**

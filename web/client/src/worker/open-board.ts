@@ -48,6 +48,8 @@ interface View {
   isRefused?: boolean;
   /** Its next catch-up only shows whether its document holds edits that were discarded. */
   isSuspect?: boolean;
+  /** Its document came with content that the board has from others, and that too few relays are known to hold. */
+  borrowed?: Uint8Array;
   /** Its document holds an edit that the user was not allowed to make. */
   holdsForbidden?: boolean;
   wasReset?: boolean;
@@ -178,6 +180,7 @@ export class OpenBoard {
       this.take(view, view.held);
       status = this.status();
     }
+    if (this.reviewBorrowed(status)) status = this.status();
     for (const [id, view] of this.views) {
       // Later edits build on any that were refused, so those have to go again.
       if (view.isLive && status.standing === 'writer' && !view.told?.writable) this.askToCatchUp(view);
@@ -374,6 +377,19 @@ export class OpenBoard {
     }
   }
 
+  /** A sync shows that most such content is saved. Returns whether the rest has become this device's work. */
+  private reviewBorrowed({ synced, standing }: BoardStatus): boolean {
+    if (!synced && standing === 'writer') return false;
+    let isUnheld = false;
+    for (const view of this.views.values()) {
+      isUnheld ||=
+        standing === 'writer' && !!view.borrowed && this.driver.core.hasUnheld(this.id, view.borrowed);
+      view.borrowed = undefined;
+    }
+    if (isUnheld) this.relyOnContent();
+    return isUnheld;
+  }
+
   private liveViews(): View[] {
     return [...this.views.values()].filter(({ isLive }) => isLive);
   }
@@ -465,6 +481,8 @@ export class OpenBoard {
     const mayOnlyTidy = isCatchUp && !view.isSuspect && !view.holdsForbidden && this.isViewersDeletion(edit);
     if (mayOnlyTidy && edit.onlyTidies === undefined)
       return this.askToCatchUp(view, this.driver.core.encodeSince(this.id, Uint8Array.of(0)));
+    if (isCatchUp && view.hasUnsent && this.driver.core.hasUnheld(this.id, edit.unchecked))
+      view.borrowed = edit.unchecked;
     view.owesCatchUp &&= !isCatchUp;
     view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
@@ -579,7 +597,7 @@ export class OpenBoard {
     if (view.isRefused) return state('refused', stored);
     if (view.owesCatchUp) return state('saving', stored);
     if (covered.some(({ refused }) => refused)) return state('refused', stored);
-    const isSaved = !covered.some(({ saving }) => saving);
+    const isSaved = !view.borrowed && !covered.some(({ saving }) => saving);
     if (isSaved && this.driver.disk.lackOfRoom) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     if (stored < taken && told && told.through < taken && performance.now() < view.toldAtMs + TELL_EVERY_MS)
