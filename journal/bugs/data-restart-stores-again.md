@@ -13,7 +13,10 @@ A model tester of 6dba9c2 found it, while testing data and storage. With three r
 **Small edits.** A stamp for each would cost a second row for every keystroke. So an edit gets one only while its relay is alone, which is when unsaved edits pile up. Edits that were sent as one record share a stamp, and are merged the same way after a restart.
 `one_relay_stores_half_a_minutes_edits_once_although_their_author_restarts` shows that.
 At first the stamps also kept edits apart at a relay that had never been sent them, so a backlog went there keystroke by keystroke. Two viewer tests of `overlaps.rs` rely on a merged record there, and failed. A stamp now names its relays, and only those are spared the merged copy.
-If the author restarts only 5 s after the outage began, the relay still takes one more record. We have not traced why, and `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` is still expected to fail.
+`one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` seemed to show a fault after only 5 s, but the further record was another device's key packages. It now counts the board's records.
+
+**Without a stamp.** [A patch](data-restart-stores-again.patch) makes an edit's nonce a keyed hash of the edit, so that it is the same record after a restart. It takes no row, and makes the test below pass. Several edits are still merged into a new record.
+It is not in. With it `a_board_that_only_has_short_visits_is_trimmed` trimmed 27 records where it wants 50, and an editor in `after_all_relays_were_gone` waited 3 s. We did not trace either. Second copies may be what brings the first to its snapshots in time.
 
 **What remains.** Such chunks still go up again. Unsaved work is stored again after a new epoch, since it must be sealed under the new key. So is a small edit whose author restarts before receipts that could have come. `relays_store_an_edit_once_whose_author_restarts_before_its_receipts` is expected to fail. The copies go with the next trim.
 

@@ -26,9 +26,21 @@ We had assumed that this command would also be the one to save the edit. Any com
 
 ## What dated clients made certain
 
-A model tester of 5cb3a135 found two outcomes that used to be a matter of chance. Both are open, and no fix has been tried.
+A model tester of 5cb3a135 found two outcomes that used to be a matter of chance.
 
 | Case | Keys of 10, before and after |
 |---|---|
 | An offline set and unset delete a value that another member saves meanwhile. The deleted value still outranks it. `an_offline_set_and_unset_leave_a_value_that_was_saved_later` is expected to fail. | 4 and 10 |
-| A device whose clock is a year ahead sets a key offline. Values that follow inherit its rank, and beat a later offline set that has read none of them. This has no test yet. | 6 and 10 |
+| A device whose clock is a year ahead sets a key offline. Values that follow inherit its rank, and beat a later offline set that has read none of them. | 6 and 10 |
+
+**The clock.** A device now stores how far ahead its clock was when it last knew the date, and takes that off. A clock that was behind is not corrected, since it may have been mended since, and would then be ahead.
+`an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones` shows it. A jump while offline looks like a long absence, and the test after that one is expected to fail.
+
+**The unset** is still open. The set replaces the other member's value as it goes out, as the manual says, and Yjs cannot take a value's rank back. So the set would have to be withdrawn before it leaves.
+
+| Option | Outcome |
+|---|---|
+| Postpone a `set` while no relay is in reach, and let any later command make it | [Built](offline-set-is-postponed.patch), and it ends both cases. Of 54 end-to-end tests, four failed, which damage the store after an offline `set`. We left it out for two reasons. An offline `export --yjs` lacks the value, which 0.6 printed. And a backup makes the edit again, over later saved values, if the one or two relays in its reach lack the mark. Today it only repeats the same ids. |
+| Rewrite the outbox, with the value collected | A copy of the device or an earlier run may have sent the true one. The board then has rival copies, and the device's own would have to be rebuilt offline. |
+| Make an ordinary edit at once, and the dated one as it goes out | The set would take effect twice, and the ordinary one still wins half the time. |
+| Write the displaced value again afterwards | A snapshot may have dropped it before the device reads it. |

@@ -35,3 +35,14 @@ So the reserve is in, and is closed to a device once one of its edits of 8 KiB o
 **Tests.** `so_does_one_under_a_small_quota`, now under four quotas, and `so_does_a_paste_with_small_fragments`.
 
 **Cost.** While a group is full, each submission reads one more row, and writes it until the reserve is spent. Each relay keeps its own reserve, so together they may take five sixteenths, but never over 1 MiB past the eighth.
+
+## Snapshots closed the reserve
+
+A model tester of 4e2fea6b found every keystroke refused for two to four minutes under a quota of 4 MB, on the real programs.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Beside a paste that does not fit | Relays ask a full group for snapshots. All but the last count until their trim, and took the group over 1 MiB past the eighth. | The reserve now stays open as far as snapshots may take a group. What it gives out is bounded as before. |
+| In a group that was only 90% full | A trim wrote a large value off at the average size of all records, which later keystrokes had made small. | A trim measures the records that stay, by reading up to 1 MiB of them. |
+
+`keystrokes_are_saved_while_a_full_groups_snapshots_await_their_trim` and the test after it show them.

@@ -259,8 +259,15 @@ fn a_relay_cannot_fill_a_groups_quota() {
 
 #[test]
 fn what_a_member_has_stored_at_another_relay_counts_against_the_quota() {
-    // Edits have an eighth past the quota. Those under 8 KiB have a reserve, which ends 1 MiB later.
-    let cases = [(2_700, 8 << 10, false), (3_900, 8 << 10, true), (2_700, 4, false), (4_600, 4, true)];
+    // Edits have an eighth past the quota. Those under 8 KiB have a reserve, which ends three quotas and 1 MiB past it.
+    let cases = [
+        (2_700, 8 << 10, false),
+        (3_900, 8 << 10, true),
+        (2_700, 4, false),
+        (3_900, 4, false),
+        (12_000, 4, false),
+        (13_500, 4, true),
+    ];
     for (records, bytes, is_refused) in cases {
         let mut arena = with_quota();
         let board = arena.board();

@@ -274,6 +274,33 @@ fn so_does_a_paste_with_small_fragments() {
     type_beside_a_paste(100_000, 760_000);
 }
 
+#[test]
+fn keystrokes_are_saved_while_a_full_groups_snapshots_await_their_trim() {
+    type_through_a_trim(2_000_000, 4_000_000, 1);
+}
+
+#[test]
+fn a_trim_writes_off_a_large_value_whole_although_keystrokes_follow_it() {
+    // Too large for the reserve.
+    type_through_a_trim(3_600_000, 0, 10_000);
+}
+
+fn type_through_a_trim(value_bytes: usize, paste_bytes: usize, last_bytes: usize) {
+    let mut world = with_quota(4_000_000);
+    world.limits.trim_grace_s = 40;
+    (0..5).for_each(|seat| world.restart(relay(seat)));
+    let ([ann, bob], group) = team(&mut world);
+    assert!(crate::space::save(&mut world, ann, group, &"x".repeat(value_bytes)));
+    world.set(ann, group, "paste", &"y".repeat(paste_bytes));
+    crate::snapshots::ask_for_snapshot(&mut world, bob, 1, group);
+    for second in 0..=70 {
+        let edit =
+            world.set(bob, group, &second.to_string(), &"z".repeat(if second < 70 { 1 } else { last_bytes }));
+        assert!(world.run_within(ms(5_000), |world| world.is_saved(edit)), "it is refused after {second} s");
+        world.run_for(ms(1_000));
+    }
+}
+
 fn type_beside_a_paste_that_does_not_fit(quota: u64) {
     // Relays may take a little past the quota, which could be all of a smaller excess.
     type_beside_a_paste(quota, quota + (quota / 2).max(1 << 20));

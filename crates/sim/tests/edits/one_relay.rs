@@ -196,26 +196,26 @@ fn one_relay_charges_a_directorys_record_once() {
 }
 
 #[test]
-#[should_panic(expected = "it was stored again")]
 fn one_relay_stores_an_unsaved_edit_once_although_its_author_restarts() {
-    restart_after_bursts(&[1]);
+    // The node also takes Bob's key packages in these first seconds.
+    restart_after_bursts(&[1], |world, group| crate::space::records_at(world, 0, Topic::Board(group.into())));
 }
 
 #[test]
 fn one_relay_stores_half_a_minutes_edits_once_although_their_author_restarts() {
-    restart_after_bursts(&[1, 1, 20, 1, 3, 9]);
+    restart_after_bursts(&[1, 1, 20, 1, 3, 9], |world, group| records_taken(world, group));
 }
 
-fn restart_after_bursts(bursts: &[usize]) {
+fn restart_after_bursts(bursts: &[usize], count: fn(&mut World, GroupId) -> u64) {
     let (mut world, [ann, _], group) = with_one_relay(false);
     for edits in bursts {
         (0..*edits).for_each(|_| _ = world.set(ann, group, "key", "1"));
         world.run_for(Duration::from_secs(5));
     }
-    let taken = records_taken(&world, group);
+    let taken = count(&mut world, group);
     world.restart(ann);
     world.run_for(Duration::from_secs(30));
-    assert_eq!(records_taken(&world, group), taken, "it was stored again");
+    assert_eq!(count(&mut world, group), taken, "it was stored again");
 }
 
 #[test]

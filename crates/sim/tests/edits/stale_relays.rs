@@ -124,6 +124,9 @@ fn a_device_drops_the_epochs_that_four_relays_hold() {
     assert!(carried_after(&mut world, ann, 10) > 80, "they are dropped too soon");
     world.stop_tampering();
     world.start(relay(3));
+    // Those of the last 90 days stay, whoever holds them.
+    (0..4).for_each(|seat| world.jump_clock(relay(seat), 91 * 86_400, ms(0)));
+    world.jump_clock(ann, 91 * 86_400, ms(0));
     world.run_for(ms(10_000));
     rotate(&mut world, ann, group, 50);
     world.run_for(ms(1_000));

@@ -128,8 +128,10 @@ impl<S: Store> Shared<S> {
         if reserve.barred.contains(&device) || reserve.drawn >= room / 2 {
             return has_room;
         }
+        // Snapshots of a full group free nothing until their trim, and count meanwhile.
+        let most = self.eighths(EIGHTHS_FOR_SNAPSHOTS).saturating_add(MOST_OVERSHOOT_BYTES);
         match small_bytes {
-            Some(bytes) if excess <= room.saturating_add(MOST_OVERSHOOT_BYTES) => reserve.drawn += bytes,
+            Some(bytes) if excess <= most => reserve.drawn += bytes,
             None if !has_room && reserve.barred.len() < MOST_BARRED => reserve.barred.push(device),
             _ => return has_room,
         }

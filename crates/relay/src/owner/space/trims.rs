@@ -108,10 +108,9 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let may_cut =
         is_sound(&applied) || snapshots.standing().any(|one| is_sound(one) && one.replaces(&applied));
     let cuts: Vec<(&LogSpan, Head)> = cuts_in(&logs, &applied).filter(|_| may_cut).collect();
-    let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();
     let count: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
     shared.cx.counters.records_trimmed += count;
-    let records = shared.write_off(topic, |bytes| bytes / before.max(1) * count);
+    let records = shared.write_off_cuts(topic, &logs, &cuts);
 
     // A notice begins with the blobs that no earlier one has named.
     let last = applied.notice.releases.get(MAX_RELEASES - 1);

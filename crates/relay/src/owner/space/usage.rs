@@ -1,7 +1,8 @@
 //! How much disk each group takes, and giving it back.
 
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::Head;
 use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 
 use crate::owner::groups::GroupState;
@@ -13,6 +14,8 @@ use crate::owner::topics::further_board;
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
 /// Less than this is not worth a write when a topic leaves the cache.
 pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
+/// A trim reads at most this much of what it leaves.
+const MEASURED_BYTES: usize = 1 << 20;
 
 /// A board's edits that have come as blobs since a snapshot was last begun.
 #[derive(Default, Serialize, Deserialize)]
@@ -98,6 +101,35 @@ impl<S: Store> Shared<S> {
             charged: all.charged - taken.charged,
         });
         taken
+    }
+
+    /// Records differ in size a thousandfold, so those that stay are measured. Beyond a megabyte of them, the rest are
+    /// taken to be of the average size of those that were not read.
+    pub(super) fn write_off_cuts(
+        &mut self,
+        topic: Topic,
+        logs: &[LogSpan],
+        cuts: &[(&LogSpan, Head)],
+    ) -> Usage {
+        let (mut unread, mut measured) = (0, 0);
+        for span in logs.iter().filter(|_| !cuts.is_empty()) {
+            let cut = cuts.iter().find(|(cut, _)| cut.log == span.log);
+            let mut position = cut.map_or(span.base.position, |(_, head)| head.position);
+            while position < span.head.position
+                && measured < MEASURED_BYTES
+                && let Some(run) = self.store.read(&topic, span.log, position, MEASURED_BYTES - measured)
+            {
+                position += run.records.iter().count().max(1) as u64;
+                measured += run.records.0.len();
+            }
+            unread += span.head.position.saturating_sub(position);
+        }
+        let count: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
+        let stored = self.topic_usage(topic).plus(self.topic(&topic).uncounted).stored;
+        let taken = stored.saturating_sub(measured as u64) / (count + unread).max(1) * count;
+        self.write_off(topic, |bytes| {
+            (u128::from(bytes) * u128::from(taken) / u128::from(stored.max(1))) as u64
+        })
     }
 
     /// Nothing counts or looks after the blob from here on.

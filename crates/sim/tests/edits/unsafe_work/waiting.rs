@@ -262,3 +262,38 @@ fn an_offline_set_and_unset_leave_a_value_that_was_saved_later() {
     world.run_for(seconds(60));
     assert!(world.board(ann, group).contains_key("key"), "the later value is gone");
 }
+
+#[test]
+fn an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones() {
+    set_after_a_clock_that_is_ahead(false);
+}
+
+/// An open bug. Its device cannot tell the jump from a long absence.
+#[test]
+#[should_panic(expected = "the earlier value has won")]
+fn nor_does_one_by_a_clock_that_has_jumped_offline() {
+    set_after_a_clock_that_is_ahead(true);
+}
+
+fn set_after_a_clock_that_is_ahead(jumps_offline: bool) {
+    use tessellate_device::{KeyEdit, Postponed};
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    if jumps_offline {
+        world.isolate(bob);
+    }
+    world.jump_clock(bob, 365 * 86_400, ms(0));
+    world.run_for(seconds(20));
+    [ann, bob].into_iter().for_each(|device| world.isolate(device));
+    for (device, value) in [(bob, "early"), (ann, "later")] {
+        world.restart(device);
+        world.open(device, group);
+        world.run_for(seconds(60));
+        let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some(value.into()) };
+        let ready = [Postponed { edit, ids: vec![value.into()], contest: None }];
+        world.act(device, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
+    }
+    world.heal();
+    world.run_for(seconds(60));
+    assert_eq!(world.board(bob, group)["key"], "later", "the earlier value has won");
+}
