@@ -416,7 +416,7 @@ impl World {
         }
     }
 
-    fn clock(&mut self, place: Place) -> Clock {
+    pub fn clock(&mut self, place: Place) -> Clock {
         let (now, host) = (self.now.0, self.host(place));
         let unix_s = (START_UNIX_S + now / 1_000_000).saturating_add_signed(host.wall_offset_s);
         Clock { now: Time(now + host.monotonic_offset_us), unix_s }

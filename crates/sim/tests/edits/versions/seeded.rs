@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tessellate_device::VersionId;
 use tessellate_device::membership::Role;
 use tessellate_sim::{Dev, World, ms, relay};
-use tessellate_wire::{BlobId, GroupId, Rng, Topic};
+use tessellate_wire::{BlobId, GroupId, NodeId, Rng, Topic};
 
 use super::{answer, list, read_attachment, restore, save, stall_uploads, stored, sync, view};
 use crate::trimmed::newcomers::pry;
@@ -175,7 +175,12 @@ impl Run {
             }
             (5, _) => {
                 let seat = relay(self.rng.random_range(0..5));
-                world.move_shards(seat, &[world.federation().owner(seat, group.shard()).number + 1]);
+                let old = world.federation().owner(seat, group.shard());
+                let new = NodeId { number: old.number + 1, ..old };
+                world.move_shards(seat, &[new.number]);
+                // It has missed the hours that have passed, and two such nodes would give devices a wrong date.
+                let [old_s, new_s] = [old, new].map(|node| world.clock(node.into()).unix_s as i64);
+                world.jump_clock(new, old_s - new_s, ms(0));
                 world.end_faults();
                 world.run_until("the move ends", |world| world.has_handed_over(seat));
             }
