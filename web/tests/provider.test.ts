@@ -628,9 +628,9 @@ test("a document that comes with another's unsaved edit is not called saved befo
     const state = await ada.page.evaluate(async () => {
       const copy = new lib.Y.Doc();
       lib.Y.applyUpdate(copy, lib.Y.encodeStateAsUpdate(provider.doc));
-      globalThis.provider = new lib.TessellateProvider(client, provider.board.id, copy);
-      while (provider.saveState === 'saving') await new Promise((resolve) => setTimeout(resolve, 20));
-      return provider.saveState;
+      const second = new lib.TessellateProvider(client, provider.board.id, copy);
+      while (second.saveState === 'saving') await new Promise((resolve) => setTimeout(resolve, 20));
+      return second.saveState;
     });
     assert.equal(state, 'local');
   } finally {
