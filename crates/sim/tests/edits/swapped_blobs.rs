@@ -220,15 +220,17 @@ fn an_offline_authors_id_is_waited_for_unless_a_digit_of_it_is_wrong() {
     }
 }
 
-/// The reader cannot tell it from an id that nobody has made.
 #[test]
-#[should_panic(expected = "it is called unavailable")]
 fn an_attachment_of_an_offline_author_is_waited_for_although_the_board_does_not_name_it() {
     let mut world = World::new(6);
     let ([ann, bob], group) = team(&mut world);
     world.isolate(bob);
     let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &[7])).unwrap();
-    assert!(outcome_within(&mut world, ann, group, blob, 60).is_none(), "it is called unavailable");
+    for _ in 0..60 {
+        world.run_for(Duration::from_secs(1));
+        let outcome = world.act(ann, |core| core.attachment(group.first_board(), blob));
+        assert_eq!(outcome, Ok(None), "it is called unavailable");
+    }
 }
 
 #[test]
