@@ -71,3 +71,15 @@ fn the_edit_comes_back_although_the_only_writers_relay_hides_the_right_start() {
         assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone ({hides_objection})");
     }
 }
+
+/// A known issue: signers do not audit.
+#[test]
+#[should_panic(expected = "nobody has objected")]
+fn a_signer_objects_to_its_own_wrong_snapshot() {
+    let mut world = world(2, |_| {});
+    let ([ann], group) = team(&mut world);
+    lose_an_edit(&mut world, &[ann], group);
+    mend(&mut world, &[ann], group);
+    world.run_for(ms(200_000));
+    assert!(latecomer_has_edit(&mut world, ann, group), "nobody has objected");
+}
