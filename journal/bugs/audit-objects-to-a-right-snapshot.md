@@ -23,6 +23,6 @@ The simulator had counted only objections to a snapshot that was wrong, and not 
 | Keep the hash with a tick that lies far ahead | Built first. Release 0.6 would have put its next version beyond that tick, and out of reach of removals. |
 | Keep the hash as a lasting absence, under an id that holds the tick | Chosen. Release 0.6 merges those and takes no tick from them. |
 
-**Test.** The first three in `crates/sim/tests/edits/versions/released.rs`. A simulated run now fails on any objection by an audit, unless its script has spoilt a snapshot or expects a late version.
+**Test.** The first two in `crates/sim/tests/edits/versions/released.rs`, and `a_version_puts_a_forgotten_attachment_in_no_earlier_one`. The second way was found by reading, and two scripts for it passed without the fix. Both testers' scripts now pass on the real programs. A simulated run now fails on any objection by an audit, unless its script has spoilt a snapshot or expects a late version.
 
 **Cost.** Snapshots grow by about 17 bytes for each released blob, and 21 for each version that has new hashes.

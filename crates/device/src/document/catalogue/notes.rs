@@ -179,3 +179,21 @@ impl Catalogue {
         self.versions.values().filter(|it| it.id.0.ends_with(&NAMES_REMOVALS)).map(|it| it.tick).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tessellate_wire::Hash;
+
+    use super::*;
+
+    #[test]
+    fn a_version_puts_a_forgotten_attachment_in_no_earlier_one() {
+        let (id, released) = (VersionId::generate(&mut Rng::seed_from_u64(1)), BlobId::Long([7; 32]));
+        let earlier = Entry { is_uploaded: true, id, tick: 10, unix_s: 10, bytes: 1, name: None };
+        let mut catalogue =
+            Catalogue::of_version(BlobId::of(Hash([1; 32]), BlobId::version_stream(1)), earlier);
+        catalogue.merge(catalogue.holding_from(11, &Set::from_iter([released])));
+        assert!(catalogue.has_note_of(released) && !catalogue.mended().keeps(&released));
+    }
+}

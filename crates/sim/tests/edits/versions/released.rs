@@ -20,19 +20,6 @@ fn assert_gone(world: &mut World, readers: &[Dev], group: GroupId, blob: BlobId)
 }
 
 #[test]
-fn a_newcomers_version_puts_a_released_attachment_in_no_earlier_one() {
-    let (mut world, [ann, _], group) = scene();
-    save(&mut world, ann, group).unwrap();
-    let blob = add_attachment(&mut world, ann, group, 1_000);
-    remove_attachment(&mut world, ann, group, blob);
-    snapshot(&mut world, ann, group);
-    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
-    save(&mut world, guest, group).unwrap();
-    snapshot(&mut world, ann, group);
-    assert_gone(&mut world, &[ann, guest], group, blob);
-}
-
-#[test]
 fn a_version_does_not_claim_a_released_attachment_whose_id_is_still_on_the_board() {
     let (mut world, [ann, _], group) = scene();
     let away = add_member(&mut world, ann, group, 3, Role::Editor);
