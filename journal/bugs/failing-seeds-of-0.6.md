@@ -5,7 +5,7 @@ The seeds were 181,000,000 to 181,030,849 and 182,000,000 to 182,019,199, at f7d
 
 `tessellate-lab sim --seeds N --trace` replays a seed at its commit. Almost any later change makes it play differently, so a seed that passes later proves no fix.
 
-So no test shows those that are not traced. For a device at 64 kbit/s that is two megabytes behind, we tried scripts: an add waits for it, and its edit is saved within a second in 45 of 48 worlds, but not in 400 s in the other three. They are in `catching_up.rs`.
+So no test shows those that are not traced. For a device at 64 kbit/s that is two megabytes behind, we tried scripts: an add waits until it has caught up, and so does [an edit that builds on what it has just read](edit-waits-for-a-catch-up.md). They are in `catching_up.rs`.
 
 ## Open on the frozen code
 

@@ -89,8 +89,8 @@ fn a_reader_whose_witnesses_are_older_than_its_snapshot_loads_that_once() {
 }
 
 /// Ann comes back on a line of 64 kbit/s, and has two megabytes to read.
-fn far_behind(seed: u64) -> (World, Dev, GroupId) {
-    let mut world = World::new(seed);
+fn far_behind() -> (World, Dev, GroupId) {
+    let mut world = World::new(3);
     let ([ann, bob], group) = team(&mut world);
     world.isolate(ann);
     for key in 0..25 {
@@ -103,10 +103,20 @@ fn far_behind(seed: u64) -> (World, Dev, GroupId) {
     (world, ann, group)
 }
 
+/// It builds on an edit that no witness bears out until Ann has read as far as their heads.
+#[test]
+#[should_panic(expected = "the edit waits")]
+fn a_slow_device_saves_an_edit_while_it_catches_up() {
+    let (mut world, ann, group) = far_behind();
+    await_key(&mut world, ann, group, "0");
+    let edit = world.set(ann, group, "0", "1");
+    assert!(world.run_within(ms(60_000), |world| world.is_saved(edit)), "the edit waits");
+}
+
 #[test]
 #[should_panic(expected = "the add waits for the board")]
 fn an_add_does_not_wait_until_a_slow_admin_has_caught_up() {
-    let (mut world, ann, group) = far_behind(3);
+    let (mut world, ann, group) = far_behind();
     let [cy] = world.add_users();
     let change = world.change(ann, group, Change::Add { users: vec![world.user(cy)], role: Role::Editor });
     assert!(
