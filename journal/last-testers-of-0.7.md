@@ -7,6 +7,7 @@ These model testers came after [the first seven](testers-of-0.7.md) and [the nex
 | A record against the promises | 4e2fea6b | 2 |
 | The operator's tools, and the upgrade from 0.6.0 | 4e2fea6b | 4 |
 | The package and the app | 4e2fea6b | 5 |
+| The fixes in the package and the app | 902daf62 | 5, of which four were regressions |
 
 ## A record against the promises
 
@@ -44,6 +45,7 @@ Models that had not written the changes judged these.
 |---|---|---|
 | `a_command_names_the_relay_whose_claim_its_board_lacks` | Yes. It forbade exit code 3, which real programs give while a claim stands. | Yes. |
 | `what_a_member_has_stored_at_another_relay_counts_against_the_quota` | Yes, since small edits have a reserve. | Yes. |
+| `a_revoked_device_and_one_that_it_links_hear_of_no_new_group` | Yes, it needed an answer to a single request. | Its check for a leak is the same. It no longer demands that the revoked device is refused before it asks. |
 
 ## Leads
 

@@ -390,6 +390,20 @@ async function undoBesideAnotherProgram(hasHeard: boolean): Promise<void> {
 
 test('Undo does not double what another program has restored', () => undoBesideAnotherProgram(true));
 
+test('nor what the app has restored after that', async () => {
+  const { all, ada, bo, save, restore, shows, first } = await withVersions();
+  ada.type(4, 2, '');
+  await restore(ada, first, plainly);
+  const second = await save(ada);
+  meet(all);
+  bo.type(4, 2, '');
+  meet(all);
+  await restore(ada, second);
+  meet(all);
+  bo.undo();
+  shows(FIRST);
+});
+
 test('nor does an Undo that crosses such a restore', { todo: 'a known issue' }, () =>
   undoBesideAnotherProgram(false),
 );
@@ -463,6 +477,61 @@ test('in random histories Undo of a restore shows the board from before it', () 
       member.undo();
       assert.deepEqual(boxes(), before, `Undo in step ${step}`);
     }
+  }));
+
+test('words return when their deleter undoes that, though the restore that it deleted from is undone', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  ada.type(0, 4, '');
+  await restore(ada, first);
+  meet(all);
+  bo.type(0, 2, '');
+  for (const member of [ada, ada, bo]) {
+    meet(all);
+    member.undo();
+  }
+  shows(FIRST);
+});
+
+test('such words return in their order', { todo: 'a known issue' }, async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  ada.type(0, FIRST.length, '');
+  await restore(ada, first);
+  meet(all);
+  bo.type(4, 2, '');
+  for (const member of [ada, ada, bo]) {
+    meet(all);
+    member.undo();
+  }
+  shows(FIRST);
+});
+
+test('no letter is lost once everybody has undone every deletion and restore', () =>
+  playSeeds(SEEDS, async (seed) => {
+    const random = prng.create(seed + 1);
+    const { all, ada, bo, restore, first } = await withVersions();
+    const log: string[] = [];
+    const undo = (member: Member) => (
+      member.undo(),
+      meet(all),
+      log.push(`${member === ada ? 'A' : 'B'}undo=${ada.words()}`)
+    );
+    for (let step = 0; step < 12; step++) {
+      const [member, shown] = [prng.oneOf(random, [ada, bo]), Array.from(ada.words() ?? '')];
+      const action = prng.oneOf(random, ['cut', 'cut', 'delete', 'restore', 'restore', 'undo']);
+      const at = prng.int32(random, 0, Math.max(shown.length - 1, 0));
+      const [index, length] = [shown.slice(0, at), shown.slice(at, at + 2)].map((it) => it.join('').length);
+      if (action === 'undo') undo(member);
+      else if (action === 'restore') await restore(member, first);
+      else if (shown.length === 0) continue;
+      else if (action === 'delete') member.delete();
+      else member.type(index ?? 0, length ?? 0, '');
+      meet(all);
+      if (action !== 'undo') log.push(`${member === ada ? 'A' : 'B'}${action}=${ada.words()}`);
+    }
+    for (let left; (left = [ada, bo].filter(({ store }) => store.history.canUndo())).length > 0;)
+      undo(prng.oneOf(random, left));
+    const lost = Array.from(FIRST).filter((letter) => !ada.words()?.includes(letter));
+    assert.deepEqual(lost, [], log.join(' '));
   }));
 
 test('each restore by another program shows its version too', () =>

@@ -17,8 +17,6 @@ type Stored = Deletions & { at: number; undone?: Run[] };
 interface Own {
   /** By Undo step, since a step is reported again as it grows. */
   steps: Map<object, Run[]>;
-  /** The steps that are a restore, or its Undo or Redo. */
-  restores: WeakSet<object>;
   clients: Set<number>;
   /** What the Undos that still stand took back, for each history. */
   takenBack: Map<object, Run[]>[];
@@ -27,39 +25,32 @@ interface Own {
 const owns = new WeakMap<Y.Doc, Own>();
 
 function ownIn(doc: Y.Doc): Own {
-  const own = owns.get(doc) ?? {
-    steps: new Map(),
-    restores: new WeakSet(),
-    clients: new Set(),
-    takenBack: [],
-  };
+  const own = owns.get(doc) ?? { steps: new Map(), clients: new Set(), takenBack: [] };
   owns.set(doc, own);
   return own;
 }
 
+/** What a restore deletes, or its Undo or Redo, stands against nobody's Undo. */
 export function noteDeletedWords(
   history: Y.UndoManager,
   takenBack: Map<object, Run[]>,
-  restoring: symbol,
+  restores: WeakSet<object>,
 ): void {
   ownIn(history.doc).takenBack.push(takenBack);
-  const { steps, restores, clients } = ownIn(history.doc);
+  const { steps, clients } = ownIn(history.doc);
   for (const event of ['stack-item-added', 'stack-item-updated'] as const) {
-    history.on(event, ({ stackItem, changedParentTypes, origin }) => {
-      const reversed = history.currStackItem;
-      if (origin === restoring || (reversed && restores.has(reversed))) restores.add(stackItem);
+    history.on(event, ({ stackItem, changedParentTypes }) => {
       clients.add(history.doc.clientID);
       const hasWords = [...changedParentTypes.keys()].some((type) => type instanceof Y.Text);
-      if (hasWords) steps.set(stackItem, runsIn(stackItem.deletions));
+      if (hasWords && !restores.has(stackItem)) steps.set(stackItem, runsIn(stackItem.deletions));
     });
   }
 }
 
 /** Those of this page's user. */
 export function ownDeletions(doc: Y.Doc): Deletions {
-  const { steps, restores, clients } = ownIn(doc);
-  const byRestores = [...steps].flatMap(([step, runs]) => (restores.has(step) ? runs : []));
-  return { clients: [...clients], runs: [...steps.values()].flat(), byRestores };
+  const { steps, clients } = ownIn(doc);
+  return { clients: [...clients], runs: [...steps.values()].flat() };
 }
 
 export const ownUndone = (doc: Y.Doc): Run[] =>

@@ -46,8 +46,6 @@ export interface Deletions {
   /** The Yjs clients that it has undone as. Yjs can give a document a new one at any time. */
   clients: number[];
   runs: Run[];
-  /** Those of the runs that a restore deleted, or its Undo or Redo. */
-  byRestores?: Run[];
 }
 
 /** A change that is there twice does no harm, so changes stay out of the list that is searched for doubles. */
@@ -124,7 +122,8 @@ function lookOverRestore(doc: Y.Doc, clients: number[], traceKept: (copies: Copy
   const kept = traceKept(stillCopies(doc, [...restoredBeside(doc, made), ...copiesIn(doc)]));
   const fresh = kept.filter(({ made }) => clients.includes(made[0]));
   const reused = kept
-    .filter(({ made }) => !clients.includes(made[0]))
+    // A copy of its own copies came after it.
+    .filter(({ through }) => !through.some(({ made }) => clients.includes(made[0])))
     .flatMap((copy) => fresh.flatMap(({ of }) => copyOf(of, copy)));
   if (reused.length > 0) entriesIn(doc, 'words').push(runsIn(setOf(reused)));
 }
@@ -220,12 +219,7 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   // as that did, or two editors who had heard of different ones could each delete the one that the other kept.
   // What came by more restores wins, since somebody's deletion may yet take the other.
   const copies = stillCopies(doc, [...byRestores, ...undone.toSorted((a, b) => b.made[2] - a.made[2])]);
-  // Whoever deletes a restore's copy means its words. Whoever undoes the restore does not.
-  const meant = deletions.flatMap(({ byRestores = [] }) => byRestores).reduce(without, standing);
-  const deleted = [
-    ...standing.flatMap((run) => traceBack(run, undone)).map(({ of }) => of),
-    ...meant.flatMap((run) => traceBack(run, copies)).flatMap(earlierForms),
-  ];
+  const deleted = standing.flatMap((run) => traceBack(run, copies)).flatMap(earlierForms);
   const countRestores = ({ through }: Traced) => through.filter(({ isByRestore }) => isByRestore).length;
   const isRestored = ({ through }: Traced) => !!through.at(-1)?.isByRestore;
   const ranks = new Map(copies.map((copy, at) => [copy, at]));

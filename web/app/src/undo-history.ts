@@ -15,17 +15,21 @@ export class UndoHistory extends Y.UndoManager {
   /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
   private readonly takenBack = new Map<Step, Run[]>();
   private readonly afterRestore = new WeakMap<Step, Map<number, number>>();
+  /** The steps that are a restore, or would reverse one of these. */
+  private readonly restores = new WeakSet<Step>();
   private copiesSeen = 0;
 
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
     super(...parameters);
     noteRestored(this);
-    noteDeletedWords(this, this.takenBack, RESTORING);
     this.addTrackedOrigin(RESTORING);
     this.on('stack-item-added', ({ stackItem, origin }) => {
       if (origin === RESTORING)
         this.afterRestore.set(stackItem, Y.decodeStateVector(Y.encodeStateVector(this.doc)));
+      if (origin === RESTORING || (this.currStackItem && this.restores.has(this.currStackItem)))
+        this.restores.add(stackItem);
     });
+    noteDeletedWords(this, this.takenBack, this.restores);
     for (const event of ['beforeTransaction', 'afterTransaction'] as const)
       this.doc.on(event, ({ origin }: Y.Transaction) => origin === RESTORING && this.stopCapturing());
     this.doc.on('beforeTransaction', (transaction) => {
@@ -88,8 +92,8 @@ export class UndoHistory extends Y.UndoManager {
     const taken = take();
     if (step) this.takenBack.delete(step);
     const reverse = (steps === this.undoStack ? this.redoStack : this.undoStack).at(-1);
-    if (taken && reverse) {
-      // A restore can replace one copy of a letter by another, and then its Undo has not taken that letter back.
+    // A restore's letters are older than it, so whoever brings them back later may do so.
+    if (taken && reverse && !this.restores.has(reverse)) {
       const returned = this.withCopies(runsIn(reverse.insertions));
       this.takenBack.set(reverse, returned.reduce(without, runsIn(taken.insertions)));
     }

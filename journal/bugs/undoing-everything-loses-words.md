@@ -1,0 +1,18 @@
+# Words stayed lost after everybody had undone everything
+
+**Found by** a model tester, on the real programs, before the release. About one of eight of its random histories lost a letter.
+
+**How it showed.** Ann deleted words and restored them, and Bob deleted some of the restored ones. After Ann had undone twice and Bob once, his part was still gone.
+
+**Cause.** A page keeps away what its user has undone or deleted, if somebody's Undo copies it. That also held for the Undo of a restore. But a restore's letters are older than the restore, so it took copies that others relied on.
+
+| Option | Result |
+|---|---|
+| An Undo that brings a letter back clears it from all that the user has taken back | It mended two of six failing seeds in 100, and broke two others. |
+| **A restore, its Undo and its Redo keep nothing away afterwards** | Built. None of 300 seeds loses a letter. |
+
+**Cost.** If somebody deletes restored words and undoes that just as the restore is undone, those words stay.
+
+**Still open.** Yjs puts an Undo's copy of a run before the run's first letter, so parts that two Undos bring back can change places. Nothing was built for that. `such words return in their order` is expected to fail.
+
+**Tests.** `words return when their deleter undoes that, though the restore that it deleted from is undone`, and `no letter is lost once everybody has undone every deletion and restore`.
