@@ -194,6 +194,6 @@ mod tests {
         let mut catalogue =
             Catalogue::of_version(BlobId::of(Hash([1; 32]), BlobId::version_stream(1)), earlier);
         catalogue.merge(catalogue.holding_from(11, &Set::from_iter([released])));
-        assert!(catalogue.has_note_of(released) && !catalogue.mended().keeps(&released));
+        assert!(catalogue.attachments.contains_key(&released) && !catalogue.mended().keeps(&released));
     }
 }
