@@ -21,3 +21,5 @@ For a writer who joined later, the records may only be hidden, so it proposes no
 **Cost.** An erasure reads the board's list of snapshots. A relay of 0.6 frees nothing, so an objection in the hours after it has erased a right round's start can bring the old mistake back.
 
 **Test.** `a_round_starts_from_the_right_snapshot_that_a_wrong_round_has_left_behind` and `none_starts_from_the_wrong_snapshot_once_the_right_rounds_start_is_erased`, in `crates/sim/tests/edits/trimmed/further_rounds.rs`.
+
+**Further seeds.** After the fixes, seeds 209 and 391 were the only ones from 200 to 399 to fail. In both, a viewer had objected to three rounds by itself, so the answer to its fourth objection was due after 210 s. The run skips two days after 120 s, in which no writer can answer. Both pass if it waits for 240 s. The test is unchanged, so a change of timing can make one of its 16 seeds fail that way.
