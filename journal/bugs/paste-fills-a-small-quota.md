@@ -46,3 +46,5 @@ A model tester of 4e2fea6b found every keystroke refused for two to four minutes
 | In a group that was only 90% full | A trim wrote a large value off at the average size of all records, which later keystrokes had made small. | A trim measures the records that stay, by reading up to 1 MiB of them. |
 
 `keystrokes_are_saved_while_a_full_groups_snapshots_await_their_trim` and the test after it show them.
+
+**Not traced.** `so_does_one_under_a_small_quota` failed once in a build that only shifted its timing. The paste and the edit behind it were not saved five minutes after the paste was undone.
