@@ -4,6 +4,7 @@
 //! whatever has arrived with the `handle_*` methods, calls [`Node::end_turn`], and carries out every
 //! [`Output`]. It takes the next turn when something arrives or at [`Node::deadline`].
 
+mod admissions;
 mod beats;
 mod blocked;
 mod calendar;

@@ -11,13 +11,13 @@ use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, Features, NodeId, Rng, Shards, Time, UserId, codec};
 
+use crate::admissions;
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::intake::Intake;
 use crate::job::Outcome;
-use crate::owner::charge_token;
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
@@ -201,6 +201,9 @@ impl<S: Store> Node<S> {
                 }
                 Ok(PeerMessage::Watch) => self.gateway.standbys.handle_watch(from, cx.now()),
                 Ok(PeerMessage::Pulse) => self.gateway.standbys.handle_pulse(from),
+                Ok(PeerMessage::Admitted { token, user }) => {
+                    admissions::handle_admitted(&mut self.owner.shared, &token, user)
+                }
                 Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
                 Ok(question @ PeerMessage::AskWitness { .. }) => {
@@ -232,7 +235,7 @@ impl<S: Store> Node<S> {
             Outcome::Admit(mut verdict) => {
                 let shared = &mut self.owner.shared;
                 verdict.identity = verdict.identity.and_then(|admitted| {
-                    charge_token(shared, &admitted.token, admitted.user).map(|()| admitted)
+                    admissions::admit(shared, &admitted.token, admitted.user).map(|()| admitted)
                 });
                 self.gateway.handle_verdict(&mut shared.cx, verdict)
             }

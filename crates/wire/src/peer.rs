@@ -116,6 +116,11 @@ pub enum PeerMessage {
     ReadyToInherit {
         map_version: u64,
     },
+    /// A token with a limit has admitted a new user.
+    Admitted {
+        token: Box<crate::admission::AdmissionToken>,
+        user: crate::UserId,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

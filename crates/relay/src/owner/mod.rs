@@ -281,6 +281,7 @@ impl<S: Store> Owner<S> {
             | PeerMessage::Pulse
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. }
+            | PeerMessage::Admitted { .. }
             | PeerMessage::Unknown(_) => {}
         }
     }

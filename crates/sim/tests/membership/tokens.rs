@@ -70,19 +70,40 @@ fn a_node_that_restarts_alone_keeps_to_a_tokens_limit() {
     assert_eq!(users.map(admit), [true, false, false]);
 }
 
-/// An open bug.
-#[test]
-#[should_panic(expected = "each node has admitted one")]
-fn a_tokens_limit_holds_for_all_nodes_together() {
-    let mut world = World::new(2);
+/// Returns whom a token for one user admits: one at the first relay, another at the second, and the first there.
+fn admit_in_turn(mut world: World, between: fn(&mut World)) -> [bool; 3] {
     let users: [Dev; 2] = world.add_users();
     let grant = Grant { holder: Holder::UsersPerMonth { limit: 1, serial: 1 }, expires_unix_s: None };
     world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
-    let admit = |seat: usize| {
-        world.prefer_relay(users[seat], relay(seat));
-        is_admitted(&mut world, users[seat])
+    let admit = |world: &mut World, user: Dev, seat: usize| {
+        world.prefer_relay(user, relay(seat));
+        is_admitted(world, user)
     };
-    assert_eq!([0, 1].map(admit), [true, false], "each node has admitted one");
+    let first = admit(&mut world, users[0], 0);
+    between(&mut world);
+    [first, admit(&mut world, users[1], 1), admit(&mut world, users[0], 1)]
+}
+
+#[test]
+fn a_tokens_limit_holds_for_all_nodes_together() {
+    for gateways in [[0; 5], [2; 5]] {
+        assert_eq!(
+            admit_in_turn(World::with(Setup { gateways, ..Setup::new(2) }), |_| {}),
+            [true, false, true]
+        );
+    }
+}
+
+/// An open bug. Nothing tells a node whom it has missed.
+#[test]
+#[should_panic(expected = "the new disk has admitted one more")]
+fn so_it_does_at_a_node_with_a_new_disk() {
+    let admitted = admit_in_turn(World::new(2), |world| {
+        world.wipe(relay(1));
+        world.start(relay(1));
+        world.run_for(20 * SECOND);
+    });
+    assert!(!admitted[1], "the new disk has admitted one more");
 }
 
 #[test]

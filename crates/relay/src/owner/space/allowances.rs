@@ -173,22 +173,24 @@ pub fn charge_group(shared: &mut Shared<impl Store>, caller: Caller) -> Result<(
 }
 
 /// A user counts once, so those whom a token has admitted at this node stay admitted when it runs out.
+/// Returns whether this one has counted now.
 pub fn charge_token(
     shared: &mut Shared<impl Store>,
     token: &AdmissionToken,
     user: UserId,
-) -> Result<(), Refusal> {
-    let Holder::UsersPerMonth { limit, .. } = token.grant.holder else { return Ok(()) };
+) -> Result<bool, Refusal> {
+    let Holder::UsersPerMonth { limit, .. } = token.grant.holder else { return Ok(false) };
     let payer = Payer { user: UserId(Hash::of("tessellate token", token).0), through: None };
     let (account, counted) = (Account::NewUsers(limit), payer.key(&[b"a", &user.0[..]].concat()));
-    if Table::Allowances.get::<()>(&shared.store, &counted).is_none() {
+    let is_new = Table::Allowances.get::<()>(&shared.store, &counted).is_none();
+    if is_new {
         if is_spent(shared, payer, account) {
             return Err(refusal(shared, "the users that one token may admit in a month"));
         }
         spend(shared, payer, account, 1);
         Table::Allowances.put(&mut shared.store, &counted, &());
     }
-    Ok(())
+    Ok(is_new)
 }
 
 /// Only the sender is ever refused, so one user cannot close another's inbox.
