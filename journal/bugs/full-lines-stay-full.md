@@ -129,7 +129,19 @@ The relay hangs up after 30 s without a hello. Each device dials every 8 to 16 s
 
 The last also passed the simulator's scripts, 2,000 seeds and `audit/narrow.py`. We left it out because one late answer can then delay a later failover by 24 s, and nobody had tried that on real processes.
 
-**Test.** `a_tenfold_overload_clears_as_quickly_for_its_size` is expected to fail.
+We then tried the same rule with smaller bounds, over the test's eight seeds.
+
+| The most that is added | Ten times |
+|---|---|
+| Nothing | 255 to 330 s |
+| **6 s** | 184 to 242 s |
+| 24 s | 170 to 222 s |
+
+Six seconds give most of the gain, and are what a device already allows a relay that calls itself congested. So that is now the rule. The backlog itself takes about 100 s on those lines.
+
+**Cost.** After an answer that took over 2 s while no relay served it promptly, a device gives up a connection and dials up to 6 s later, until it is served promptly again. Neither fifteen times nor real processes have been run with it.
+
+**Test.** `a_tenfold_overload_clears_as_quickly_for_its_size`.
 
 ## Two slow peers make a healthy node call itself congested
 
