@@ -46,7 +46,7 @@ pub struct Trim {
     ended_s: u64,
     /// Where the logs will begin once it is erased.
     pub bases: Heads,
-    /// The snapshots that it has replaced, from which its records read on, and the presented one that gave it its epoch.
+    /// The snapshots that it has replaced, from which its records read on, and the notices of those that gave it its epoch.
     pub earlier: Vec<Snapshot>,
     /// Its bytes that count against the node's budget.
     spared: u64,
@@ -153,6 +153,8 @@ impl<S: Store> Shared<S> {
         blobs.retain(|blob| !self.is_dropped(board, *blob));
         let is_absent = |blob: &BlobId| self.store.logs(&Topic::Blob(board, *blob)).is_empty();
         let absent: Vec<BlobId> = blobs.extract_if(.., is_absent).collect();
+        let merged = self.first_merged(board, &Vec::from_iter(&earlier)).map(|at| earlier.remove(at));
+        let (own_epoch, epoch) = (epoch, merged.iter().map(Snapshot::epoch).fold(epoch, u64::min));
         earlier.retain(|snapshot| blobs.contains(&snapshot.notice.blob));
         absent.into_iter().for_each(|blob| self.release_blob(board, blob));
         if cuts.is_empty() && blobs.is_empty() {
@@ -171,6 +173,9 @@ impl<S: Store> Shared<S> {
         let (kept, passed): (Vec<_>, Vec<_>) = earlier.into_iter().partition(is_start);
         trim.earlier.extend(kept);
         passed.iter().for_each(|snapshot| self.release_here(board, snapshot.notice.blob));
+        let first = passed.into_iter().chain(merged).min_by_key(Snapshot::epoch);
+        let is_told = trim.earlier.iter().any(|one| one.is_confirmed && self.lacks_blob(board, one));
+        trim.earlier.extend(first.filter(|first| first.epoch() < own_epoch && !is_told));
         for blob in blobs {
             let topic = Topic::Blob(board, blob);
             if !self.is_dropped(board, blob) {
@@ -189,6 +194,20 @@ impl<S: Store> Shared<S> {
         self.save_retention(board, retention);
         self.end_waiting(board);
         self.erase_due(board);
+    }
+
+    /// Of the confirmed snapshots that one replaces, the earliest whose trim peers have merged with that one's. They
+    /// have freed its blob, and pass on its notice so that the later ones' users get no more here than there.
+    pub(super) fn first_merged(&self, board: BoardId, replaced: &[&Snapshot]) -> Option<usize> {
+        let is_merged = |one: &Snapshot| {
+            self.lacks_blob(board, one)
+                && replaced.iter().all(|later| !later.replaces(one) || self.lacks_blob(board, later))
+        };
+        (0..replaced.len()).filter(|at| is_merged(replaced[*at])).min_by_key(|at| replaced[*at].epoch())
+    }
+
+    fn lacks_blob(&self, board: BoardId, snapshot: &Snapshot) -> bool {
+        self.store.logs(&Topic::Blob(board, snapshot.notice.blob)).is_empty()
     }
 
     /// Takes back the release of a blob that is still retained.

@@ -12,7 +12,7 @@ use crate::{add_member, move_to, pin, team};
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Returns whether a guest gets deleted text from a relay that is refilled once the snapshots' signers are viewers.
-fn leaks_after(earlier_shares: usize) -> bool {
+fn leaks_after(earlier_shares: usize, refilled: impl IntoIterator<Item = usize>) -> bool {
     let limits = tessellate_relay::Limits { trim_grace_s: 2, ..Default::default() };
     let mut world = World::with(Setup { limits, ..Setup::new(1) });
     let ([ann, bob], group) = team(&mut world);
@@ -31,9 +31,11 @@ fn leaks_after(earlier_shares: usize) -> bool {
     for signer in [ann, bob] {
         world.commit(cat, group, Change::SetRole { user: world.user(signer), role: Role::Viewer });
     }
-    world.wipe(relay(4));
-    world.start(relay(4));
-    world.run_for(2 * MINUTE);
+    for seat in refilled {
+        world.wipe(relay(seat));
+        world.start(relay(seat));
+        world.run_for(MINUTE);
+    }
     world.start(guest);
     world.open(guest, group);
     world.run_for(ms(10_000));
@@ -46,11 +48,10 @@ fn leaks_after(earlier_shares: usize) -> bool {
 
 #[test]
 fn a_refilled_relay_hides_what_former_writers_have_trimmed() {
-    assert!(!leaks_after(3), "the guest reads deleted text");
+    assert!(!leaks_after(3, [4]), "the guest reads deleted text");
 }
 
 #[test]
-#[should_panic(expected = "the guest reads deleted text")]
 fn so_it_does_after_more_trims_than_it_keeps_apart() {
-    assert!(!leaks_after(26), "the guest reads deleted text");
+    assert!(!leaks_after(26, 0..5), "the guest reads deleted text");
 }
