@@ -92,3 +92,11 @@ It merges those three reports and two more, so it finds every vote that 0.6.0 fi
 That needs a vouch to age as it did in 0.6.0. It is now void once its shards move, and an heir ignores a sibling's vouch from before a life of its own that it has lost. Both were found by reading, and have no test of their own.
 
 The price is the wait that this entry began with.
+
+## Why no third design was tried
+
+Take two runs. In both, three relays force a shard on to second nodes and then back, and those nodes announce a life and are later rebooted. In the first run they never vote. In the second they choose a change that only its proposer learns of, and their disks are then put back to before the vote.
+Every disk and every later message is the same in both. A rule that lets the group go on in the first run forks it in the second, where release 0.6.0 waits.
+
+The second run has more faults than are tolerated, so this does not show that the guarantees forbid going on. It shows that no rule can go on by itself and also never fork where 0.6.0 waits. We hold to the latter, since a fork cannot be undone and a vouch ends the wait.
+The argument does not cover second nodes that never announced a life, or that are proved current. The first case would rest on no ledger ever having dropped a life, and those of 0.6 do. The second needs the disk's id in the signed map, as above.

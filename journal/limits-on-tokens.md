@@ -31,12 +31,18 @@ A model tester found that two tokens with the same limit and expiry were one tok
 
 ## Counting across nodes
 
-This is still open, and `a_tokens_limit_holds_for_all_nodes_together` is expected to fail. These ways were reasoned through, and none was built.
+A thief used to get the limit at every node. Only the last of these ways was built.
 
 | Option | Why not |
 |---|---|
 | Give each node a share of the limit. | A user counts at every node that it has used, and one region may have all of an app's newcomers. Tokens of 0.6 would admit far fewer than they say. |
 | Count at one owner in each relay. | Every greeting would wait for that node, and the thief still gets five allowances. |
-| Have relays tell each other whom they have admitted. | One lying relay could then spend any token's allowance at the other four, and keep all newcomers out. |
+| Tell every node directly. | At the peak's size each of 200 nodes would keep a trunk to all others. |
+| **Tell one owner in each relay, which tells its own gateways.** | Chosen. |
+
+We had first ruled that out, since a lying relay could spend any token's allowance at the other four. But the news carries the token, and a liar that has seen one can spend it by connecting anyway.
+Each node now stores a row for every user of a limited token, and each new user costs one message and one check of a signature at each node. `a_tokens_limit_holds_for_all_nodes_together` shows it.
+
+No count can be exact, since a relay that is cut off must go on admitting, and two nodes may admit at the same moment. The news is also not sent again, so a node that is new or was away has the allowance once more. Copying the count from peers would mend that part, and was not built. `so_it_does_at_a_node_with_a_new_disk` is expected to fail.
 
 That a store's key cannot be changed was listed with this bug. The manual says so, and a call to change it would be a feature. It would not help against a thief who has the files, which takes a revocation.

@@ -54,3 +54,6 @@ For late edits, devices must agree on which count, so a relay's denial that come
 
 **Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count` and `a_liar_with_two_retired_keys_brings_no_epoch_to_a_group_that_has_had_none_since` are expected to fail.
 The first twin is in `crates/sim/tests/narrow_races.rs`.
+
+**A third look built nothing.** A relay could hold back a peer's epoch under retired keys until a second peer holds that slot, which needs no second fetch and would pass the script. But the liar hands the same epoch to its own devices, so the group forks all the same.
+Signing again at each rotation closes that only if devices refuse old certificates without the new signatures. That changes the wire, the relay's rows and the device's checks together, and leaves devices of 0.6 as they are.

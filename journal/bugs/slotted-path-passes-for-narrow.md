@@ -12,3 +12,7 @@ Two parts then arrive exactly as on a line of 10 KB a second. Only a third in fl
 Slots of 60 ms do no harm in the model.
 
 **Not built.** Parts that arrive late but together could count as a sign of room. A lost segment on a narrow line gives the same sign, and a window that is down to two parts never sees it.
+
+**An attempt.** [The patch](slotted-path-passes-for-narrow.patch) halves the parts of a small window, so that some arrive together, and takes the gap between two such bunches off the queue.
+In the model, slots of 100 ms then carry 38 KB a second, those of 101 ms 290 KB, those of 150 ms 18 KB and those of 250 ms 8 KB, where the test wants 420 KB.
+It also lets the window on a true line of 64 kbit/s grow to 2,903 bytes when parts are bunched, which fails `parts_that_arrive_together_do_not_pass_for_a_faster_link` and would delay keystrokes. So it was left out.
