@@ -31,4 +31,6 @@ A reader downloads each snapshot that others sign, within 64 bytes a second or o
 ## What stays
 
 Signers do not audit, so a board with no further reader has only its second signer's check. A closed board is audited when it is next opened.
+[Letting signers audit](auditing-snapshots-by-signers.patch) takes one line, and `a_signer_objects_to_its_own_wrong_snapshot` then gets its edit back. It is not applied, since three of the 53 other scripts that were run then fail.
+One only lacks the simulator's excuse for a wrong snapshot. In `after_one_objection_every_member_gets_the_edit_back_and_right_boards_are_left_alone` the boards' rebuilds differ, and in `an_objection_that_comes_too_late_costs_no_device_its_good_copy` a good copy is lost or rebuilt. Neither is traced. Each audit would also cost a signer one more fold.
 A board whose logs a relay has forked is not audited, since its readers may rightly have followed different stories. That has no test yet.
