@@ -6,7 +6,7 @@
 
 **Cause.** The library skips a section that does not begin its line.
 
-**Fix.** Each section is put on a line of its own before it is parsed, in keys too.
+**Fix.** Byte order marks are dropped, and a section that follows another directly gets a line of its own, in keys too. Our first form broke the line before every section, and a model tester found that one which was commented out then stopped the node.
 
 **Test.** `a_chain_keeps_every_certificate_however_its_files_were_joined`.
 

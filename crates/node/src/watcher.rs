@@ -170,7 +170,8 @@ impl Watched {
 /// The library skips a section that does not begin its line, as after a byte order mark or in files joined by `cat`.
 fn read_pem<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>) -> anyhow::Result<T> {
     let read = || {
-        let text = String::from_utf8_lossy(&std::fs::read(path)?).replace("-----BEGIN", "\n-----BEGIN");
+        let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+        let text = text.replace("----------BEGIN", "-----\n-----BEGIN");
         anyhow::Ok(parse(text.as_bytes())?)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
@@ -199,9 +200,12 @@ mod tests {
     fn a_chain_keeps_every_certificate_however_its_files_were_joined() {
         let one = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----";
         let file = tempfile::NamedTempFile::new().unwrap();
-        for text in
-            [format!("{one}{one}"), format!("\u{feff}{one}\r\n\u{feff}{one}"), format!("{one}\u{feff}{one}")]
-        {
+        for text in [
+            format!("{one}{one}"),
+            format!("# {}\n{one}\n{one}", one.replace('\n', "\n# ")),
+            format!("\u{feff}{one}\r\n\u{feff}{one}"),
+            format!("{one}\u{feff}{one}"),
+        ] {
             std::fs::write(&file, text).unwrap();
             let chain: Vec<CertificateDer> =
                 read_pem(file.path(), |text| CertificateDer::pem_slice_iter(text).collect()).unwrap();
