@@ -55,6 +55,10 @@ pub enum RepairMessage {
     /// "When were these last edited?" The sender has copied their edits late.
     AskDates(Vec<BoardId>),
     Dates(Vec<(BoardId, u64)>),
+    /// Comes before the answer to this pull: the sender's bucket works, and lacks objects of the blob.
+    LostToo {
+        id: u64,
+    },
 }
 
 /// Where a page of notes begins. They come in this order, and other relays get only the first kind.

@@ -592,12 +592,14 @@ impl<S: Store> Owner<S> {
             RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further, endpoint } => {
                 let in_bucket =
                     in_bucket.filter(|_| endpoint.is_none() || endpoint == self.shared.bucket.endpoint);
+                self.shared.tell_of_lost_objects(from, id, &cursors);
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket, further);
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
+            RepairMessage::LostToo { id } => self.shared.handle_lost_too(from, id),
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
             RepairMessage::AskNotes { id, shards, from: mut place } => {
                 self.pledges.limit(&mut place);

@@ -349,6 +349,17 @@ fn restored_relays_do_not_wait_for_objects_that_all_have_erased() {
 }
 
 #[test]
+fn they_do_wait_for_those_that_peers_only_cannot_read() {
+    let (mut world, ..) = stored(13);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    world.bucket(relay(0)).lose_all();
+    relay(0).others().for_each(|other| world.bucket(other).failing_share = 1.0);
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(status_at(&world, 0).bucket.unwrap().missing_objects, 3);
+}
+
+#[test]
 fn objects_that_the_bucket_itself_finds_damaged_are_written_again() {
     let (mut world, ann, group, blob) = stored(14);
     world.bucket(relay(1)).notices_damage = true;

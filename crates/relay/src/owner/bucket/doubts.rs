@@ -56,6 +56,10 @@ impl Doubts {
         all.filter(|prospect| *prospect != Prospect::Nowhere)
     }
 
+    pub fn has_sought_in_vain(&self, topic: &Topic) -> bool {
+        self.0.get(topic).is_some_and(|all| all.values().any(|doubt| doubt.prospect != Prospect::Untried))
+    }
+
     pub fn set_prospect(&mut self, topic: &Topic, object: &Object, prospect: Prospect) {
         self.of(topic, object).into_iter().for_each(|doubt| doubt.prospect = prospect);
     }

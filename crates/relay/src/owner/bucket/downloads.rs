@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use tessellate_storage::Store;
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Object, RepairMessage, TopicPage};
-use tessellate_wire::{Map, NodeId, Time, Topic};
+use tessellate_wire::{Features, Map, NodeId, RelaySet, Time, Topic};
 
+use super::Call;
 use super::cache::AtHand;
 use super::doubts::Prospect;
 use super::job::{Content, Work};
@@ -71,8 +72,8 @@ struct Search {
     count: usize,
     /// How many have answered that they never had all its records.
     denials: usize,
-    /// How many have answered without them, for whatever reason.
-    failures: usize,
+    /// Those, and the ones whose buckets have lost them too.
+    lacking: RelaySet,
 }
 
 impl Reader {
@@ -226,8 +227,10 @@ impl<S: Store> Shared<S> {
             let denies = |page: &TopicPage| {
                 page.holding.heads.iter().all(|(log, head)| !log.is_kin_of(object.log) || head.position < end)
             };
-            search.failures += usize::from(has_failed);
-            search.denials += usize::from(has_failed && pages.first().is_some_and(denies));
+            if has_failed && pages.first().is_some_and(denies) {
+                search.denials += 1;
+                search.lacking.insert(from.relay);
+            }
             return self.ask_peer(name, has_failed);
         }
         let records = Records(std::mem::take(&mut search.records).into());
@@ -239,6 +242,35 @@ impl<S: Store> Shared<S> {
         }
         self.arrive(topic, name, records);
         self.start_searches();
+    }
+
+    /// A pull's answer does not tell a lost object from a bucket that fails, and after a restore that matters.
+    pub(in crate::owner) fn tell_of_lost_objects(
+        &mut self,
+        asker: NodeId,
+        id: u64,
+        cursors: &[(Topic, Heads)],
+    ) {
+        if let [(topic, _)] = cursors
+            && self.bucket.doubts.has_sought_in_vain(topic)
+            && !self.bucket.failing.contains(&Call::Get)
+            && self.epochs.was_ever_restored()
+            && self
+                .cx
+                .peers
+                .get(asker)
+                .and_then(|peer| peer.release)
+                .is_some_and(|release| release.features.contains(Features::SAFEGUARDS))
+        {
+            self.cx.send(asker, Lane::Bulk, &PeerMessage::Repair(RepairMessage::LostToo { id }));
+        }
+    }
+
+    pub(in crate::owner) fn handle_lost_too(&mut self, from: NodeId, pull: u64) {
+        let searches = self.bucket.downloads.wanted.values_mut().filter_map(|wanted| wanted.search.as_mut());
+        for search in searches.filter(|it| it.pull == pull && it.peers.last() == Some(&from)) {
+            search.lacking.insert(from.relay);
+        }
     }
 
     fn start_gets(&mut self) {
@@ -311,7 +343,7 @@ impl<S: Store> Shared<S> {
             let may_be_erased = self.bucket.is_proven && self.epochs.was_ever_restored();
             let prospect = match wanted.search.filter(|_| wanted.get == Get::Lost) {
                 Some(search) if search.denials == RELAYS - 1 => Prospect::Nowhere,
-                Some(search) if search.failures == RELAYS - 1 && may_be_erased => Prospect::Nowhere,
+                Some(search) if search.lacking.len() == RELAYS - 1 && may_be_erased => Prospect::Nowhere,
                 _ => Prospect::Unobtainable,
             };
             self.bucket.doubts.set_prospect(&wanted.topic, &wanted.object, prospect);
