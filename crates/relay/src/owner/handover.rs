@@ -25,10 +25,13 @@ impl<S: Store> Owner<S> {
     pub fn vouch(&mut self, shards: &Shards) {
         let mut shards = shards - &self.shedding.released;
         self.run_epochs(|epochs, host| shards = epochs.vouch(host, &shards));
-        // Otherwise the word counts only beside every other disk, for records as for votes.
-        if !self.shared.cx.federation.features.contains(Features::SAFEGUARDS) {
-            self.follower.filling.note_filled(&mut self.shared.store, &shards);
+        let (filling, store) = (&mut self.follower.filling, &mut self.shared.store);
+        // Where an owner's votes are checked against every other disk, so are its records.
+        if self.shared.cx.federation.features.contains(Features::SAFEGUARDS) {
+            filling.note_vouched(store, &(&shards & &self.shared.cx.shards));
+            shards = &shards - &self.shared.cx.shards;
         }
+        filling.note_filled(store, &shards);
     }
 
     /// Earlier releases left behind the shards that a node gave up. Those are erased only after a handover too.

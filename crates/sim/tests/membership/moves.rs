@@ -609,7 +609,30 @@ fn an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled() {
 
 #[test]
 fn nor_does_an_old_copy() {
-    assert_eq!(fill_after_a_vouch(true), Some(Fill::Lost));
+    assert_eq!(fill_after_a_vouch(true), Some(Fill::Doubted));
+}
+
+#[test]
+fn vouches_end_the_repair_of_shards_that_were_forced_away_and_back() {
+    let mut world = World::new(6);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    for owner in [1, 0] {
+        (0..3).for_each(|seat| world.move_shards(relay(seat), &[owner]));
+        (0..3).for_each(|seat| world.kill(node(seat, 1)));
+        tell_all(&mut world);
+        world.run_for(seconds(3));
+    }
+    for seat in 0..3 {
+        // Votes are gathered from every node in the map.
+        world.start(node(seat, 1));
+        world.restart(node(seat, 0));
+        world.feed_node(node(seat, 0), |core| core.vouch(&tessellate_wire::Shards::all()));
+    }
+    world.run_until("all are repaired", |world| {
+        (0..5).all(|seat| world.status(node(seat, 0)).unwrap().is_repaired)
+    });
+    world.commit(bob, group, Change::Rotate);
 }
 
 fn fill_after_a_vouch(has_backup: bool) -> Option<Fill> {

@@ -61,6 +61,14 @@ impl Filling {
         }
     }
 
+    /// They count as after a reboot, which may also have brought back an old copy.
+    pub fn note_vouched(&mut self, store: &mut impl Store, shards: &Shards) {
+        let lacking = shards & &(&self.unfilled.shards | &self.lost.shards);
+        self.doubted.set(store, &self.doubted.shards | &lacking);
+        self.unfilled.remove(store, shards);
+        self.lost.remove(store, shards);
+    }
+
     /// The disk has all that this relay had of these shards.
     pub fn note_filled(&mut self, store: &mut impl Store, shards: &Shards) {
         self.unfilled.remove(store, shards);
