@@ -148,6 +148,28 @@ fn a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_r
 }
 
 #[test]
+#[should_panic(expected = "the photo is erased")]
+fn so_it_does_although_a_newcomer_has_saved_a_version_since() {
+    let (mut world, [ann, _], group) = scene();
+    let cy = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
+    save(&mut world, ann, group).unwrap();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    world.settle();
+    sync(&mut world, cy, group);
+    world.isolate(cy);
+    world.expect_late_versions();
+    super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    snapshot(&mut world, ann, group);
+    let guest = crate::add_member(&mut world, ann, group, 3, tessellate_device::membership::Role::Editor);
+    save(&mut world, guest, group).unwrap();
+    world.heal();
+    world.run_for(ms(400_000));
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}
+
+#[test]
 fn a_second_restore_undoes_a_removal_that_has_raced_the_first() {
     let (mut world, [ann, bob], group) = scene();
     let photo = add_attachment(&mut world, ann, group, 1_000);
