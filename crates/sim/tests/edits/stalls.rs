@@ -1,5 +1,6 @@
 //! How long editors wait through one fault after another, while two relays can save.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -77,18 +78,38 @@ fn when_a_disk_is_lost_just_after_three_relays_were_paused() {
     office.carries_on_for(20);
 }
 
+/// The longest stall after their return in each of 24 runs, shortest first.
+static WITH_AN_EMPTY_RELAY: LazyLock<Vec<Duration>> = LazyLock::new(|| {
+    let play = |seed| {
+        let mut office = Office::new(seed);
+        office.strike(World::kill, &[0, 1]);
+        office.carries_on_for(6);
+        office.strike(World::kill, &[2, 4]);
+        office.strike(World::wipe, &[3]);
+        office.longest_stall(3);
+        office.strike(World::start, &[0, 1, 3]);
+        let stall = office.longest_stall(12);
+        office.strike(World::start, &[2, 4]);
+        office.carries_on_for(10);
+        stall
+    };
+    let mut stalls: Vec<Duration> = (0..24).map(play).collect();
+    stalls.sort();
+    stalls
+});
+
 #[test]
 fn with_two_good_relays_and_an_empty_one() {
-    let mut office = Office::new(4);
-    office.strike(World::kill, &[0, 1]);
-    office.carries_on_for(6);
-    office.strike(World::kill, &[2, 4]);
-    office.strike(World::wipe, &[3]);
-    office.longest_stall(3);
-    office.strike(World::start, &[0, 1, 3]);
-    office.carries_on_for(12);
-    office.strike(World::start, &[2, 4]);
-    office.carries_on_for(10);
+    let stalls = &*WITH_AN_EMPTY_RELAY;
+    assert!(stalls[12] < ms(3_000) && stalls[23] < ms(4_000), "editors waited {stalls:?}");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "editors waited")]
+fn with_two_good_relays_and_an_empty_one_in_every_run() {
+    let stalls = &*WITH_AN_EMPTY_RELAY;
+    assert!(stalls[23] < ms(3_000), "editors waited {stalls:?}");
 }
 
 #[test]
@@ -356,14 +377,16 @@ fn six_copies_of_a_device_sync_after_all_relays_were_paused() {
 #[test]
 #[should_panic(expected = "an answer took")]
 fn a_slow_disk_does_not_delay_two_who_answer_each_other() {
-    let mut world = World::new(1);
-    let (devices @ [_, _], group) = team(&mut world);
-    world.slow_disk(relay(0), ms(900));
-    for turn in 0..100 {
-        let (key, began) = (turn.to_string(), world.now());
-        world.set(devices[turn % 2], group, &key, "1");
-        crate::await_key(&mut world, devices[1 - turn % 2], group, &key);
-        assert!(world.now() - began < ms(1000), "an answer took {:?}", world.now() - began);
+    for seed in 1..=8 {
+        let mut world = World::new(seed);
+        let (devices @ [_, _], group) = team(&mut world);
+        world.slow_disk(relay(0), ms(900));
+        for turn in 0..100 {
+            let (key, began) = (turn.to_string(), world.now());
+            world.set(devices[turn % 2], group, &key, "1");
+            crate::await_key(&mut world, devices[1 - turn % 2], group, &key);
+            assert!(world.now() - began < ms(1000), "an answer took {:?}", world.now() - began);
+        }
     }
 }
 
