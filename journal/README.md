@@ -60,6 +60,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A status that is true now](a-status-that-is-true-now.md)
 - [Presenting a snapshot, so that secrecy fails closed](presenting-snapshots.md)
 - [What a version holds, and what ends it](what-a-version-holds.md)
+- [Holding a link's guests](holding-a-links-guests.md)
 
 ## Consensus
 
@@ -146,6 +147,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Changing the token key, and limiting a token](limits-on-tokens.md)
 - [Gathering the votes of shards that move too fast](gathering-votes.md)
 - [Health comes from what a node can do](health-from-what-a-node-can-do.md)
+- [Asking the relays for the newest federation](asking-for-the-newest-federation.md)
 
 ## Cost and latency
 
@@ -219,6 +221,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The testers of 0.7](testers-of-0.7.md)
 - [The later testers of 0.7](later-testers-of-0.7.md)
 - [What the fixes of 0.7 cost](what-the-fixes-of-0.7-cost.md)
+- [The last testers of 0.7](last-testers-of-0.7.md)
 
 ## Trials with their code
 
@@ -350,11 +353,12 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [After a restart, a provider said `saved` while a subdocument's edit had reached no relay](bugs/unsent-subdocument-called-saved.md)
 - [After a restart, edits that only waited for a seat were called refused](bugs/waiting-edit-called-refused.md)
 - [After long work beside two relays, a device took many seconds to start](bugs/work-beside-two-relays-grows-quadratically.md)
+- [A group could not be cleared if the user was out before its device had joined](bugs/group-never-joined-cannot-be-cleared.md)
 
 ### The command line
 
 - [A mistyped id of a further board made a new board](bugs/mistyped-id-makes-a-board.md)
-- **Open:** [A group under newer rules keeps the command line of 0.6 from revoking](bugs/new-group-stops-old-device-revoking.md)
+- [A group under newer rules kept the command line of 0.6 from revoking](bugs/new-group-stops-old-device-revoking.md)
 - [A user of 0.6 who had been away for a month could not revoke a device](bugs/month-away-cannot-revoke.md)
 - [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)
@@ -390,20 +394,20 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
-- **Open:** [An audit objects to a snapshot that has lost nothing](bugs/audit-objects-to-a-right-snapshot.md)
+- [An audit objects to a snapshot that has lost nothing](bugs/audit-objects-to-a-right-snapshot.md)
 - [A newcomer never read a board whose snapshot was both confirmed and presented](bugs/confirmation-hides-a-presentation.md)
 - [A relay that hid a feature made a device skip a record](bugs/hidden-feature-skips-a-record.md)
-- **Partly open:** [A reader that had been behind was synced without a removed writer's saved edit](bugs/lag-ends-before-a-verdict.md)
-- [An editor on 0.6 never read a presented board after the absent writer was removed](bugs/old-newcomer-never-reads.md)
+- [A reader that had been behind was synced without a removed writer's saved edit](bugs/lag-ends-before-a-verdict.md)
+- **Partly open:** [An editor on 0.6 never read a presented board after the absent writer was removed](bugs/old-newcomer-never-reads.md)
 - **Partly open:** [After a second share, relays trimmed an editor's edits on one user's word](bugs/one-user-trims-anothers-edits.md)
 - [A synced list lacked a saved board whose title was refused](bugs/synced-list-lacks-an-untitled-board.md)
-- **Partly open:** [A board stayed synced for 20 s while a paste arrived](bugs/synced-while-a-paste-arrives.md)
+- [A board stayed synced for 20 s while a paste arrived](bugs/synced-while-a-paste-arrives.md)
 - [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md)
 - [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - **Partly open:** [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
 - [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md)
-- **Partly open:** [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
+- [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
 - [A synced board lacked an edit behind a blob that two missing relays held](bugs/majority-edit-behind-scarce-blob.md)
 - [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
@@ -437,7 +441,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Text that was deleted before a board was shared reached its guests](bugs/deleted-text-reaches-later-guest.md)
 - **Partly open:** [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
 - [A sync ended at once, though two witnesses named a saved edit](bugs/sync-ignores-two-witnesses.md)
-- **Partly open:** [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
+- [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
 - [A device gave two logs one name, and panicked](bugs/log-renamed-onto-a-retired-one.md)
 - [A newcomer could read deleted content by signing in as another user](bugs/newcomer-signs-in-as-another-user.md)
 - [An objection could make a node keep far too much, or for far too long](bugs/objection-keeps-too-much.md)
@@ -452,7 +456,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A value that is set during a rebuild does not replace the device's own earlier one](bugs/overwrite-during-a-rebuild.md)
 - [A device that loses a board's footing keeps a wrong snapshot](bugs/lost-footing-keeps-a-wrong-snapshot.md)
 - [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
-- **Partly open:** [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
+- [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
 - [A closed board's news waited for the end of a snapshot's check](bugs/news-waits-for-a-snapshot-check.md)
 - [Two writers computed different snapshots after a relay changed its key](bugs/folds-differ-after-a-key-change.md)
 - [An heir freed the snapshot that its retained records start from](bugs/heir-frees-its-starting-snapshot.md)
@@ -472,7 +476,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [One liar could keep an attachment from a relay for ever](bugs/long-stories-are-never-copied.md)
 - [A removed writer's edit is published again although a snapshot has it](bugs/snapshot-ends-no-doubt.md)
 - **Partly open:** [A reader found no way from a snapshot into a log](bugs/snapshot-leads-into-no-story.md)
-- **Partly open:** [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
+- [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
 - **Partly open:** [A false invitation slowed an upload by a third](bugs/false-invitation-slows-an-upload.md)
 - [A liar that gave a log the name of a mark stalled a newcomer at every relay](bugs/liar-takes-a-marks-name.md)
 - [A second writer overtakes a sole writer's renewal](bugs/second-writer-overtakes-a-renewal.md)
@@ -480,11 +484,15 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [With two relays, only four kept boards were read](bugs/kept-boards-stall-with-two-relays.md)
 - [Beside two relays, a restore succeeded and changed nothing](bugs/restore-beside-two-relays-does-nothing.md)
 - [A made-up graft kept a saved edit at one relay](bugs/rootless-graft-passes-for-a-copy.md)
-- **Partly open:** [A board that had fallen far behind stayed synced](bugs/synced-while-behind.md)
+- [A board that had fallen far behind stayed synced](bugs/synced-while-behind.md)
+- [A board said for minutes that a relay claims more, after it had stopped](bugs/claim-outlasts-its-relays-word.md)
+- [A device could make no snapshot after a relay had misnamed a retired log](bugs/fold-lacks-a-forgotten-log.md)
+- **Partly open:** [In a full group, relays trimmed on one user's word](bugs/full-group-trims-on-one-users-word.md)
+- [A wrong round kept later rounds from the right snapshot](bugs/wrong-round-hides-the-right-start.md)
 
 ### Versions and attachments
 
-- **Open:** [The hashes of a version's unknown ids outlive the version](bugs/claims-outlive-their-versions.md)
+- **Partly open:** [The hashes of a version's unknown ids outlive the version](bugs/claims-outlive-their-versions.md)
 - **Partly open:** [A version lacked a file that was named before its author came online](bugs/version-lacks-a-file-named-early.md)
 - **Partly open:** [A restore overwrote later values that were on their way](bugs/kept-restore-overwrites-later-values.md)
 - [A restore spread a later format to the end of the text](bugs/kept-restore-spreads-formats.md)
@@ -506,10 +514,12 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A slow clock took a file out of saved versions](bugs/slow-clock-removal-escapes-versions.md)
 - [A version was dropped while its maker was away](bugs/version-dropped-after-a-week-away.md)
 - [A wrong clock hid automatic versions](bugs/wrong-clock-hides-automatic-versions.md)
+- [Two quick rounds let a relay erase a live attachment](bugs/two-quick-rounds-erase-an-attachment.md)
+- **Open:** [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
 
 ### Deleted content
 
-- **Open:** [A newcomer gets deleted text in seed 560001371](bugs/newcomer-gets-deleted-text-in-a-seed.md)
+- [A newcomer got deleted text in seed 560001371](bugs/newcomer-gets-deleted-text-in-a-seed.md)
 - [An add waited for good in a full group, and a later leave behind it](bugs/add-waits-in-a-full-group.md)
 - [A restored backup shared the text that its device had deleted since](bugs/backup-shares-its-own-deleted-text.md)
 - [A guest read the deleted text of a board that its inviter had seen only empty](bugs/board-opened-empty-is-never-renewed.md)
@@ -518,7 +528,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [A newcomer gets the names of earlier versions, and can ask for old titles](bugs/names-and-titles-reach-newcomers.md)
 - [The late answer to an objection gave a guest deleted text](bugs/objection-uncovers-deleted-text.md)
 - [A refilled relay gave a guest deleted text once its inviter was no admin](bugs/refilled-relay-forgets-a-presentation.md)
-- **Partly open:** [Without safeguards, a share could skip its wait for a confirmation](bugs/share-skips-its-only-wait.md)
+- [Without safeguards, a share could skip its wait for a confirmation](bugs/share-skips-its-only-wait.md)
 - **Partly open:** [With one editor away, adds fill the group until no edit is saved](bugs/absent-editor-lets-shares-fill-the-group.md)
 - [An add that waited for its snapshot held up a deletion, and removals behind that](bugs/waiting-add-blocks-delete-and-removal.md)
 - [After 65 shares with an editor away, an early guest is served deleted content](bugs/sixty-fifth-share-uncovers-deleted-text.md)
@@ -529,6 +539,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An admin shared boards that it had never opened without renewing them](bugs/sharer-never-opened-the-board.md)
 - [Short runs never made the renewal that a deletion was owed](bugs/short-runs-never-renew-a-closed-board.md)
 - [An add during an upload skipped its renewal](bugs/upload-makes-add-skip-renewal.md)
+- [A refilled relay gave a guest deleted text after many shares](bugs/refilled-relay-forgets-merged-trims.md)
+- [A share skipped a board that only two relays held](bugs/share-skips-a-board-that-two-relays-hold.md)
 
 ### Removal, revocation and consensus
 
@@ -569,10 +581,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Keys and members
 
 - **Partly open:** [An add that an editor asked for offline never ended](bugs/offline-add-of-an-editor-never-ends.md)
-- **Partly open:** [An add that was taken back committed from a backup](bugs/refused-add-commits-from-a-backup.md)
+- [An add that was taken back committed from a backup](bugs/refused-add-commits-from-a-backup.md)
 - [Past the allowance a device's name was dropped, and raising the allowance freed nobody](bugs/rename-past-the-allowance.md)
 - [A join that had waited undid a leave](bugs/stale-join-undoes-a-leave.md)
-- **Open:** [A join that 0.6 stored after a leave is refused after the upgrade](bugs/upgrade-refuses-a-fresh-waiting-join.md)
+- [A join that 0.6 stored after a leave was refused after the upgrade](bugs/upgrade-refuses-a-fresh-waiting-join.md)
 - **Partly open:** [Running copies of a device that rotate its keys time out](bugs/rotating-copies-time-out.md)
 - **Partly open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
 - [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
@@ -629,6 +641,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A repeated revocation succeeded unconfirmed](bugs/second-revoke-exits-0-unconfirmed.md)
 - [A leave that no epoch decided was called committed](bugs/stale-leave-called-committed.md)
 - [A removal kept a link that its user had used](bugs/used-link-outlives-removal.md)
+- [A join never ended on a device whose link code had expired](bugs/join-with-an-expired-code-never-ends.md)
+- [A pardon did not bring back the devices that fell with the pardoned one](bugs/pardon-misses-a-device-in-between.md)
+- [Two admins who shared a board at once presented snapshots without end](bugs/two-sharers-present-in-turn.md)
 
 ### Stalls
 
@@ -683,6 +698,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [After one pause, a shard's five owners saved nothing more](bugs/owners-stay-collapsed.md)
 - **Open:** [A change waits while two relays get everything but its value](bugs/relays-that-lack-only-the-value.md)
 - [After a failover, a device asked the relay that it had just lost](bugs/witness-round-asks-the-dead-relay.md)
+- **Open:** [An edit is not called saved until its author has caught up](bugs/edit-waits-for-a-catch-up.md)
 
 ### Hostile input at relays
 
@@ -708,7 +724,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - [Trimming stopped for good](bugs/trimming-stops.md)
-- **Partly open:** [A call for a made-up attachment never ended](bugs/made-up-attachment-is-awaited.md)
+- [A call for a made-up attachment never ended](bugs/made-up-attachment-is-awaited.md)
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
@@ -732,16 +748,17 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
 - [A connected writer was never asked about further boards](bugs/connected-writer-never-confirms-further-boards.md)
 - [Waiting edits kept a full space full](bugs/waiting-edits-keep-a-full-space-full.md)
+- **Open:** [A board whose other writers all stay away fills its quota](bugs/lone-writer-fills-its-quota.md)
 
 ### Operators and disks
 
-- **Partly open:** [Three of the operator's commands succeeded in vain](bugs/commands-that-passed-in-vain.md)
-- **Open:** [A new node knows nothing of its operator's endorsement](bugs/endorsement-forgotten-by-new-node.md)
+- [Three of the operator's commands succeeded in vain](bugs/commands-that-passed-in-vain.md)
+- [A new node knows nothing of its operator's endorsement](bugs/endorsement-forgotten-by-new-node.md)
 - [Three relays with failed buckets could not restart to take new ones](bugs/failed-buckets-block-their-remedy.md)
 - [A lost disk that was started with `--first-boot` answered for its votes](bugs/first-boot-on-a-lost-disk.md)
 - [A wrong file of 1 GiB made a command run out of memory](bugs/huge-settings-file-aborts.md)
 - **Partly open:** [A node took six hours to miss an object](bugs/lost-objects-go-unnoticed.md)
-- **Partly open:** [A node misread what its bucket said, and shared a folder with another federation](bugs/misread-answers-of-a-bucket.md)
+- [A node misread what its bucket said, and shared a folder with another federation](bugs/misread-answers-of-a-bucket.md)
 - [A folder from before a change of address passed for current](bugs/old-folder-meets-its-old-proof.md)
 - [A balancer's health check was refused](bugs/proxy-health-check-refused.md)
 - [A node signed a retired key's map with the new key](bugs/retired-key-gets-its-map-signed.md)
@@ -755,7 +772,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Five moves at once stranded a trimmed board](bugs/fixops-five-moves-strand-trimmed-board.md)
 - [A relay with a full list of snapshots never caught up](bugs/full-list-of-snapshots-never-catches-up.md)
 - [A node that missed a map disowned or withheld its votes](bugs/two-maps-at-once-disown-votes.md)
-- **Partly open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
+- [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
 - [A node never freed the shards that it gave up, or its log's files](bugs/given-up-shards-never-freed.md)
 - [A relay that rotated its key stayed out for two seconds more](bugs/rotation-stalls-editors.md)
 - [A device with an old file could not connect once all five keys had changed](bugs/ops-all-keys-rotated-locks-out.md)
@@ -816,7 +833,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A node that returned dated old edits at its return](bugs/outage-makes-old-edits-look-new.md)
 - [A restart was called safe beside two stuck disks](bugs/restart-called-safe-beside-stuck-disks.md)
 - [After all five relays are restored, a later board has no title](bugs/restored-relays-leave-a-board-untitled.md)
-- **Partly open:** [Restored relays listed a version that was gone](bugs/restored-relays-list-a-version-that-is-gone.md)
+- [Restored relays listed a version that was gone](bugs/restored-relays-list-a-version-that-is-gone.md)
 - **Partly open:** [A device could not hand its own join back to restored relays](bugs/restored-relays-strand-a-device-that-joined.md)
 - [A gateway that returned kept a retired key](bugs/returning-gateway-keeps-a-retired-key.md)
 - **Partly open:** [A key rotation took a relay back to a machine that was gone](bugs/rotation-takes-the-map-back.md)
@@ -825,14 +842,20 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Uploads to a slow bucket ran out of time together](bugs/uploads-to-a-slow-bucket-time-out-together.md)
 - [A vouch made an emptied disk pass for filled](bugs/vouch-fills-an-emptied-disk.md)
 - [A node took a vouch for a disk that had no votes](bugs/vouch-for-an-emptied-disk.md)
+- [A relay that had been off took all relays for restored](bugs/absent-relay-takes-all-for-restored.md)
+- **Partly open:** [After a restore, one erased attachment blocked every restart](bugs/erased-object-blocks-restarts-after-restore.md)
+- [A chain that was joined by `cat` lost its intermediate](bugs/pem-chain-loses-its-intermediate.md)
+- [A restore of all five relays brought a deleted group back](bugs/restore-revives-a-deleted-group.md)
+- [Two federations erased each other's objects](bugs/two-federations-share-a-folder.md)
+- [A vouch made an old disk pass for filled](bugs/vouch-fills-an-old-copy.md)
 
 ### The npm package
 
 - [Destroying a subdocument's provider left the outer one `saved`](bugs/destroyed-subdocument-provider-leaves-saved.md)
-- **Partly open:** [In Node.js, a backup that was copied over its folder never opened](bugs/node-backup-over-its-folder.md)
-- **Open:** [The probe for `blob:` raises errors in the app's page](bugs/probe-worker-throws-into-the-page.md)
+- [In Node.js, a backup that was copied over its folder never opened](bugs/node-backup-over-its-folder.md)
+- [The probe for `blob:` raised errors in the app's page](bugs/probe-worker-throws-into-the-page.md)
 - [A provider said `saved` before the device's disk had the edit](bugs/saved-before-the-disk-has-it.md)
-- **Partly open:** [Short visits never finished shredding](bugs/short-visits-never-shred.md)
+- [Short visits never finished shredding](bugs/short-visits-never-shred.md)
 - [Small faults of the package](bugs/small-faults-of-the-package.md)
 - **Open:** [Two restores at once double text](bugs/two-restores-double-text.md)
 - [A subdocument that was made and moved in one transaction ended empty](bugs/moved-new-subdocument-ends-empty.md)
@@ -860,16 +883,20 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Undoing a restore did not bring formats back](bugs/undone-restore-loses-formats.md)
 - [`whenSaved()` rejected after a saved document was destroyed](bugs/whensaved-rejects-after-teardown.md)
 - [`whenSaved()` and `flush()` never ended while someone typed](bugs/whensaved-starves-while-typing.md)
+- [With full storage, a closed provider's edits were lost and called saved](bugs/failed-write-drops-a-handed-over-document.md)
+- [A full Firefox stopped the device again and again](bugs/firefox-allows-only-deletions.md)
+- **Partly open:** [A second provider called subdocuments saved that went nowhere](bugs/second-provider-loses-subdocuments.md)
+- [A worker that was being ended refused other tabs' requests](bugs/stopped-worker-refuses-other-tabs.md)
 
 ### The whiteboard app
 
 - **Partly open:** [The app did not do what its pages said](bugs/app-broken-promises.md)
-- **Partly open:** [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
+- [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
 - **Partly open:** [A restore and the way back erased a shape that an Undo had brought back](bugs/restore-and-back-defeats-undo.md)
 - [A restore left a text's link for guests](bugs/restore-leaves-links-for-guests.md)
 - [A second restore dropped words](bugs/second-restore-drops-words.md)
 - [Undo of a restore wiped words](bugs/undo-of-restore-wipes-words.md)
-- **Open:** [Undo after a restore brings back replaced words](bugs/undo-after-restore-revives-replaced-words.md)
+- [Undo after a restore brought back replaced words](bugs/undo-after-restore-revives-replaced-words.md)
 - [Deleting an image never freed its attachment](bugs/app-deleted-image-stays.md)
 - [Three more ways to lose words or a picture in the app](bugs/fixweb-faults-in-the-apps-fixes.md)
 - [A viewer's edit was called saved, and other faults around refused work](bugs/clients-refused-work-in-the-package-and-app.md)
@@ -878,7 +905,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A removed copy of a device calls a saved edit refused](bugs/removed-copy-calls-a-saved-edit-refused.md)
 - [The simulator remembers a gain of shards that was undone](bugs/simulator-remembers-a-gain-that-was-undone.md)
 - [A sync that a partition interrupted lacked a saved edit](bugs/sync-across-a-partition-lacks-an-edit.md)
-- **Partly open:** [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
+- [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
 - [The app erased shapes that a refused Undo had brought back](bugs/browser-refused-undo-erased.md)
 - **Partly open:** [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)
 - [A caret in a shared text became a selection, and the next key erased the text](bugs/app-caret-became-selection.md)
@@ -907,6 +934,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A restore made later members "Unnamed"](bugs/app-restore-takes-names-back.md)
 - [A restore in the app wiped what others wrote meanwhile](bugs/app-restore-wipes-later-work.md)
 - [A restored image turned into a placeholder](bugs/app-restored-image-is-freed.md)
+- **Partly open:** [Undo doubled words that another program had restored](bugs/undo-doubles-anothers-restore.md)
+- [A shape vanished after Undo of a restore had brought it back](bugs/undo-of-second-restore-drops-shapes.md)
+- **Partly open:** [Words stayed lost after everybody had undone everything](bugs/undoing-everything-loses-words.md)
 
 ### Tests and their checks
 
@@ -932,3 +962,5 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A flood's neighbour moved to another relay, once](bugs/neighbour-of-a-flood-moves.md)
 - [The lab takes a refused edit that counts after all for a stall](bugs/refused-edit-taken-for-a-stall.md)
 - [Two scripts passed by the luck of their seeds](bugs/two-scripts-passed-by-luck.md)
+- [Merged fixes failed five tests](bugs/merged-fixes-fail-five-tests.md)
+- [A test of a thief's inbox failed once in CI](bugs/thiefs-one-fetch-gets-no-answer.md)

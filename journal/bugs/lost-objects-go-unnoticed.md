@@ -7,7 +7,7 @@
 **Cause.** The comparison ran every six hours, whatever it cost.
 
 **Fix.** It rests for ten times as long as it took, between five minutes and six hours. In between the node reads one object a minute, and a loss starts a comparison. A single loss among millions of objects can still take hours to find, since only a listing shows it.
-No design avoids that: a bucket reports no loss, so a node that is to find one within a given time must list or read every object in that time. A shorter rest only buys speed with calls. The guarantees list it under what cannot hold.
+A bucket reports no loss, so a node that is to find one within a given time must list or read every object in that time. That proves only that the delay cannot be shorter than one listing. The rest is a choice, which saves calls, so it stays a known issue. No test shows it, since it takes a listing of over half an hour.
 
 **Test.** `objects_that_leave_a_bucket_are_soon_back_although_nobody_reads_them`.
 

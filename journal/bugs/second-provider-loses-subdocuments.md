@@ -11,6 +11,8 @@
 A second model tester broke the first form in two ways. It also took over from an app's own provider whose client had closed, and so copied a private page into the group. And the end of the older of two providers left `whenSynced` waiting for good.
 That tester also found that a closed client's provider silenced the report of unsaved edits. All three are fixed.
 
+**Still open.** If the app destroys a private subdocument's own provider and then edits it, the outer provider takes it over and copies all of it into its group. That tester saw it once before this fix and once after its first form, and the code still does so. No test shows it.
+
 **Test.** `subdocuments-node.test.ts`.
 
 **Cost.** Two providers of one document each have a provider for every loaded subdocument. While both are connected to one board, each edit is uploaded twice, as those of the outer document always were.

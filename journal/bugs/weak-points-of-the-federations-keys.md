@@ -15,7 +15,7 @@ Two pairs of honest operators each endorse another proposal, and the liar endors
 
 **Fix.** The proof covers only operators who believe that two others are gone, and they can say so. Otherwise `endorse` tells its own nodes first, and then needs three other relays to answer that their operators have endorsed no rival.
 Silence counts against the proposal, which is what the third row had missed. The last of the four honest operators finds only its partner and the liar, and refuses. No format changes, and three endorsements still do.
-The nodes' notes also stop an operator who has lost its own ledger. `endorse` used to go by its file if none of its nodes answered, and now refuses. [A new node lacks the notes](endorsement-forgotten-by-new-node.md), which is open.
+The nodes' notes also stop an operator who has lost its own ledger. `endorse` used to go by its file if none of its nodes answered, and now refuses. [A new node lacked the notes](endorsement-forgotten-by-new-node.md), which has been fixed since.
 
 **Cost.** Signing offline, or with two relays down, takes `--unchecked`. Nodes of 0.6 cannot answer, so the check waits for `safeguards`.
 
