@@ -848,6 +848,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A restore of all five relays brought a deleted group back](bugs/restore-revives-a-deleted-group.md)
 - [Two federations erased each other's objects](bugs/two-federations-share-a-folder.md)
 - [A vouch made an old disk pass for filled](bugs/vouch-fills-an-old-copy.md)
+- [A commented-out certificate stopped the node](bugs/commented-pem-stops-the-node.md)
+- [A lost object passed for erased while peers only could not read theirs](bugs/lost-object-not-counted-after-a-joint-reboot.md)
+- [A vouch no longer ended the repair after a forced move](bugs/vouch-no-longer-ends-the-repair.md)
 
 ### The npm package
 
@@ -885,8 +888,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`whenSaved()` and `flush()` never ended while someone typed](bugs/whensaved-starves-while-typing.md)
 - [With full storage, a closed provider's edits were lost and called saved](bugs/failed-write-drops-a-handed-over-document.md)
 - [A full Firefox stopped the device again and again](bugs/firefox-allows-only-deletions.md)
-- **Partly open:** [A second provider called subdocuments saved that went nowhere](bugs/second-provider-loses-subdocuments.md)
+- [A second provider called subdocuments saved that went nowhere](bugs/second-provider-loses-subdocuments.md)
 - [A worker that was being ended refused other tabs' requests](bugs/stopped-worker-refuses-other-tabs.md)
+- **Partly open:** [A private subdocument was copied into the outer document's group](bugs/private-subdocument-leaks-after-close.md)
+- [A subdocument never became synced after its provider was replaced](bugs/replaced-provider-hangs-whensynced.md)
+- [A closed client's provider hid that a subdocument's edits were unsaved](bugs/closed-provider-hides-stranded-edits.md)
 
 ### The whiteboard app
 
@@ -937,6 +943,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Undo doubled words that another program had restored](bugs/undo-doubles-anothers-restore.md)
 - [A shape vanished after Undo of a restore had brought it back](bugs/undo-of-second-restore-drops-shapes.md)
 - **Partly open:** [Words stayed lost after everybody had undone everything](bugs/undoing-everything-loses-words.md)
+- [After another program's restore, Undo doubled words that the app had restored](bugs/late-look-over-doubles-words.md)
 
 ### Tests and their checks
 

@@ -8,6 +8,7 @@ These model testers came after [the first seven](testers-of-0.7.md) and [the nex
 | The operator's tools, and the upgrade from 0.6.0 | 4e2fea6b | 4 |
 | The package and the app | 4e2fea6b | 5 |
 | The fixes in the package and the app | 902daf62 | 5, of which four were regressions |
+| The fixes in relays and versions | 0845a969 | 4, of which three were regressions |
 
 ## A record against the promises
 
@@ -37,15 +38,64 @@ Buckets that keep versions, S3 over HTTPS, systemd and the container were not tr
 Three finds lost work that was called saved or shown, and two of those are in 0.6.0 too. No loss showed in 66 finished random histories of up to three tabs, half of them with full storage, in Chromium and Firefox. One of 103 histories in the app failed, which was a find.
 The examples for Node.js in the manual of 0.6.0 run on the new package. Rich-text editors and faults of relays were not tried.
 
+## The fixes in the package and the app
+
+The five finds of the tester before passed. Three new ones are about subdocuments: [a leak](bugs/private-subdocument-leaks-after-close.md), [a hang](bugs/replaced-provider-hangs-whensynced.md) and [a false `saved`](bugs/closed-provider-hides-stranded-edits.md). Two are about Undo beside restores, which [lost](bugs/undoing-everything-loses-words.md) or [doubled](bugs/late-look-over-doubles-words.md) words.
+Ten random histories of tabs in Chromium held, six of them with full storage, and so did 17 handovers of a document. About 3,900 histories of a model gave the leads for Undo.
+A worker that fails to load, split bundles, restores by the command line, release 0.6.0 and faults of relays were not tried. Its report has no run of the fixes for its own finds.
+
+## The fixes in relays and versions
+
+One find [loses a version's file](bugs/newcomers-version-empties-a-late-one.md), and is open. The regressions were [a repair without end](bugs/vouch-no-longer-ends-the-repair.md), [a wrong report](bugs/lost-object-not-counted-after-a-joint-reboot.md) and [a node that did not start](bugs/commented-pem-stops-the-node.md). The tester read their fixes, and ran none. These held:
+
+- The exact model played 217 teams and 15,914 commands, of which 1,279 were by 0.6.0. They had 467 objections, 335 tries for removed files, and 100 kills, wipes and rollbacks.
+- The earlier leak of a removed attachment did not show in six scenes.
+- A full group went on within 24 s once its absent writer returned, was removed or became a viewer.
+- Rival proposals were refused after four relays had moved or lost their machines. A stale `amend`, a file with no living node and rotations beside 0.6.0 did as the manual says.
+- Two federations in one folder kept their objects, and a restore of all five relays got four rotations back.
+
+Wrong snapshots, lying relays, S3, a map whose version goes back and over 16,384 claims were not tried.
+
 ## The tests that were changed
 
-Models that had not written the changes judged these.
+Model testers that had not written the changes judged these, by reading.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
 | `a_command_names_the_relay_whose_claim_its_board_lacks` | Yes. It forbade exit code 3, which real programs give while a claim stands. | Yes. |
 | `what_a_member_has_stored_at_another_relay_counts_against_the_quota` | Yes, since small edits have a reserve. | Yes. |
 | `a_revoked_device_and_one_that_it_links_hear_of_no_new_group` | Yes, it needed an answer to a single request. | Its check for a leak is the same. It no longer demands that the revoked device is refused before it asks. |
+| The package's and the app's tests up to 902daf62 | No. Three lost their mark. | Yes. The history with another program's restores has no check for doubles. |
+| `nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file` | Yes. It demanded exit code 0 of a stale `amend`. | Yes. Nothing tests that case with `--unchecked`, or with nodes of 0.6. |
+| `one_lying_operator_cannot_fork_the_keys` | It was outdated, since other relays now know the rival. | Yes. The refusal for silent relays has moved to another test. |
+| `nor_can_it_once_an_endorser_has_a_new_machine` | No. It lost its mark. | It is stricter, but still ignores why `endorse` fails. |
+| `a_vouch_does_not_outlive_its_store` | Yes. It could kill the node before its first sync. | Yes. |
+| `newcomers_trim_a_full_group_while_an_earlier_writer_stays_away` | It demanded a trim on one user's word. But 0.6.0 did go on saving there. | It is now expected to fail, which marks a real loss of availability. |
+| `a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_released` | No. The simulator's check became stricter. | It is slightly looser, since it also turns off the older check for a wrong snapshot. |
+| `a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed` | No. | It is stricter. |
+| `a_value_that_crosses_a_restore_keeps_its_key`, `an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled` | No. | They play the same cases through helpers. |
+
+No tester judged the following. A model that had not written them read their changes at 235e5bf7, and ran none.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `with_two_good_relays_and_an_empty_one` | **No.** It showed a real stall of 3.03 s, which was not fixed. | **No.** It allows 4 s in the worst of 24 runs, and 3 s in the median. The old limit stays only in a twin that is expected to fail. |
+| `a_device_drops_the_epochs_that_four_relays_hold` | Yes, since epochs of the last 90 days now stay. | **No.** Its check that they are not dropped too soon comes before the 91 days, when their age alone keeps them. It should come after. |
+| `what_a_member_has_stored_at_another_relay_counts_against_the_quota`, changed again | The reserve for small edits was widened on purpose. | It pins both sides of the new end. But a small edit is now refused after 13,500 records, where 4,600 did it. The cases of 8 KiB are unchanged. |
+| The seeded runs of versions, whose new nodes now get the date | Yes, since nobody meant those clocks to be wrong. | Its checks are the same. The failure was a [lead](#leads) of its own, which no test now plays. |
+| `so_does_a_link_whose_deleter_has_gone_at_once`, replaced | Yes. No design lets that guest read without the deleted content. | The new test demands no leak, a stated reason, and a reading once the writer is back. It thus demands a wait that 0.6.0 did not have. |
+| `waiting_changes_keep_their_ids_across_a_restart` | Yes. It wanted a link to commit that a removal overtakes. | It has the same assertions, with the link last. |
+| `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It has the same assertions. |
+| `an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key` | Yes, since recent epochs now stay. | Yes. It wants the same after 91 days, and its twin without them has lost its mark. |
+| `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` | Yes. It counted another user's key packages. | It counts only the board's records, among which a second copy would be. So its mark came off without any fix. |
+| Three tests of the rule that gave an attachment up after 30 s, removed | They tested a rule that was undone. | Their successors demand both the denial of a mistyped id and the wait for a true one. The cases of a full quota and of three relays down are gone. |
+| `an_attachment_whose_author_is_away_is_waited_for_without_a_fuss` | No. | It is stricter, since no edit names the id. |
+| `a_reader_that_was_behind_is_not_synced_without_a_removed_writers_saved_edit` | Yes. It passed without the fix. | It is stricter, and a planted bug checks that. |
+| `a_tokens_limit_holds_for_all_nodes_together`, `a_tenfold_overload_clears_as_quickly_for_its_size` | No. Both lost their mark. | The first is stricter, and the second is unchanged. |
+| `a_slow_disk_does_not_delay_two_who_answer_each_other` | Its one seed passed by luck. | It asks the same of eight seeds, and is still expected to fail. |
+| `an_edit_stays_unsaved_while_a_full_quota_keeps_out_the_copy_of_its_premise`, the search for a postponed edit, and the wait of newer rules | No. | They only gained cases and assertions. |
+| Four tests whose set-up moved into helpers, in `claims.rs`, `leaving.rs`, `joining.rs` and `outcomes.rs` | No. | They have the same assertions. |
+| The pinned bytes of the wire | No. | New variants made the updater draw 14 samples anew. It checks only that the old ones still decode, but the wire's types gained nothing except variants. |
 
 ## Leads
 
@@ -62,3 +112,9 @@ None of these is a confirmed bug.
 - Half an emoji in the key of a text's format differs for its author.
 - `clear()` and then `signOut()` succeed while a removed member's disconnected document holds edits.
 - With full storage, an offline reload showed `saved` without the device's own saved edit, and a removed member's `whenSaved()` had no outcome in 15 s.
+- After `clear()`, an edit and `disconnect()`, `whenSaved()` had no answer in 4 s. `signOut()` succeeds after a disconnected provider with edits was destroyed.
+- If a provider is replaced and the old one only disconnected, `subdoc.whenSynced` hung before [the fix of its twin](bugs/replaced-provider-hangs-whensynced.md), and was not tried after it.
+- An operator who is told to make a new proposal, and repeats `keygen --add`, proposes a key that the three bound endorsers cannot endorse. The message should say to keep the key.
+- A new node that copies the notes of endorsements counts a relay that is itself uninformed.
+- In a simulated run, two of five relays had clocks that were 43 hours slow, and devices agreed on their date, so a new link code had expired. The date is the median of as few as three answers, while the guarantees assume only that most relays in reach are right.
+- `a_version_holds_the_attachments_of_its_time_until_it_is_deleted` once found all three attachments at every relay, where two should have been erased. That build only shifted its timing, and needless objections have been fixed since.

@@ -3,6 +3,8 @@
 **Open.** **Found by** a model tester, on the real programs, six times of six.
 
 **How it showed.** Cy is paused while it saves a version. Ann removes a file and adds a newcomer, who saves a version too. Cy's version then showed the file, and nobody could get it.
+To repeat it, start with a board that has a version and an attachment. Stop Cy's `board save-version` with `SIGSTOP` after its sync, which was at 0.03 to 0.05 s of processor time. Ann removes the file and adds the newcomer, and a third writer confirms that snapshot. The newcomer saves a version, and Cy is resumed and exits with 0. `attachment get` then says "has been removed".
+It did not show in three runs without the newcomer's version. Release 0.6.0 kept the file in two runs of two, but the pause may have missed the moment there.
 
 **Cause.** The newcomer had started from a snapshot that had forgotten the removal's tick. So both versions got the same tick, and the newcomer's note of the file's absence covered Cy's too.
 

@@ -8,10 +8,8 @@
 
 **Fix.** A provider leaves a subdocument only to one that the app has made. Otherwise it makes its own. That rule replaces the earlier fix.
 
-A second model tester broke the first form in two ways. It also took over from an app's own provider whose client had closed, and so copied a private page into the group. And the end of the older of two providers left `whenSynced` waiting for good.
-That tester also found that a closed client's provider silenced the report of unsaved edits. All three are fixed.
-
-**Still open.** If the app destroys a private subdocument's own provider and then edits it, the outer provider takes it over and copies all of it into its group. That tester saw it once before this fix and once after its first form, and the code still does so. No test shows it.
+A second model tester broke the first form in two ways. It also took over from an app's own provider whose client had closed, and so [copied a private page](private-subdocument-leaks-after-close.md) into the group. And the end of the older of two providers [left `whenSynced` waiting](replaced-provider-hangs-whensynced.md) for good.
+That tester also found that a closed client's provider [silenced the report](closed-provider-hides-stranded-edits.md) of unsaved edits. All three are fixed, but for one form of the leak.
 
 **Test.** `subdocuments-node.test.ts`.
 

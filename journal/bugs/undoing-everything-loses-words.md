@@ -4,6 +4,14 @@
 
 **How it showed.** Ann deleted words and restored them, and Bob deleted some of the restored ones. After Ann had undone twice and Bob once, his part was still gone.
 
+The tester had three longer forms, which it did not run again after the fix. All begin with the text "see you Friday" on the canvas, and a version of it.
+
+| Steps | What was left |
+|---|---|
+| Ann deletes "see you ". Bob restores and deletes "see ". Ann undoes. Bob restores again, and undoes three times. | "you Friday" |
+| Bob deletes "see you ", Ann deletes the shape, and Bob undoes. A second version is saved. Ann restores the first and then the second, and undoes three times. | "Friday" |
+| Ann deletes "see you ", Bob deletes the shape, and Ann undoes. Bob restores, and undoes twice. | "Friday" |
+
 **Cause.** A page keeps away what its user has undone or deleted, if somebody's Undo copies it. That also held for the Undo of a restore. But a restore's letters are older than the restore, so it took copies that others relied on.
 
 | Option | Result |
