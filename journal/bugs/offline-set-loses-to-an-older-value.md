@@ -33,8 +33,8 @@ A model tester of 5cb3a135 found two outcomes that used to be a matter of chance
 | An offline set and unset delete a value that another member saves meanwhile. The deleted value still outranks it. `an_offline_set_and_unset_leave_a_value_that_was_saved_later` is expected to fail. | 4 and 10 |
 | A device whose clock is a year ahead sets a key offline. Values that follow inherit its rank, and beat a later offline set that has read none of them. | 6 and 10 |
 
-**The clock.** A device now stores how far ahead its clock was when it last knew the date, and takes that off. A clock that was behind is not corrected, since it may have been mended since, and would then be ahead.
-`an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones` shows it. A jump while offline looks like a long absence, and the test after that one is expected to fail.
+**The clock** is still open. We had a device [store how far ahead its clock was](offline-set-remembers-a-fast-clock.patch) when it last knew the date, and take that off. A model tester then mended such a clock, and the device's later offline value lost in 6 of 6 keys although both clocks were right. That is worse, so we undid it.
+Offline, a device cannot tell a mended clock or a jump from the passing of time. `an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones` and the test after it are expected to fail.
 
 **The unset** is still open. The set replaces the other member's value as it goes out, as the manual says, and Yjs cannot take a value's rank back. So the set would have to be withdrawn before it leaves.
 

@@ -10,10 +10,8 @@ use tessellate_wire::device::ToRelay;
 use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
 use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Shard, Time};
 
-use crate::Store;
 use crate::agenda::doubled;
 use crate::link::{Link, Trouble};
-use crate::rows::{Rows, Table};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY, VERDICT_STANDS};
 
 /// As far as one relay can move the date. Well within what the others accept in an epoch.
@@ -30,8 +28,6 @@ pub(crate) struct Calendar {
     /// Of the last group whose prompt named another date. Its owners judge the date of a commit, and where clocks
     /// differ within relays, other nodes have another median.
     shard: Option<Shard>,
-    /// How far ahead the store says that the own clock is, once that has been brought up to date.
-    stored_lead_s: Option<u64>,
 }
 
 enum State {
@@ -55,7 +51,7 @@ struct Poll {
 
 impl Calendar {
     pub fn new(own: Clock) -> Calendar {
-        Calendar { own, steady_since: own, state: State::Unknown, shard: None, stored_lead_s: None }
+        Calendar { own, steady_since: own, state: State::Unknown, shard: None }
     }
 
     /// Returns whether the clock has jumped, so that the relay should be asked for the date again.
@@ -80,23 +76,6 @@ impl Calendar {
     /// The date, or failing that the device's own.
     pub fn best_guess(&self) -> u64 {
         self.date().unwrap_or(self.own.unix_s)
-    }
-
-    /// The same, but a clock that was ahead in an earlier run is taken to be so still, unless it has been set back.
-    pub fn least_guess<S: Store>(&self, rows: &Rows<S>) -> u64 {
-        let lead = rows.get::<(u64, u64)>(&lead_key()).filter(|(since_s, _)| *since_s <= self.own.unix_s);
-        self.date().unwrap_or(self.own.unix_s.saturating_sub(lead.map_or(0, |(_, lead_s)| lead_s)))
-    }
-
-    pub fn store_lead<S: Store>(&mut self, rows: &mut Rows<S>) {
-        let Some(lead_s) = self.date().map(|date| self.own.unix_s.saturating_sub(date)) else { return };
-        if self.stored_lead_s.replace(lead_s) != Some(lead_s) {
-            if lead_s > 0 {
-                rows.put(lead_key(), &(self.own.unix_s, lead_s));
-            } else if rows.get_bytes(&lead_key()).is_some() {
-                rows.delete(lead_key());
-            }
-        }
     }
 
     /// The word of one relay, from its owner of `shard` or from the gateway.
@@ -156,8 +135,4 @@ impl Calendar {
         let correction_s = if correction_s.unsigned_abs() <= CLOCKS_AGREE_S { 0 } else { correction_s };
         self.state = State::Known { correction_s, stands_until };
     }
-}
-
-fn lead_key() -> Vec<u8> {
-    Table::Distances.of(&"clock")
 }

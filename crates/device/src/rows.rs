@@ -102,7 +102,7 @@ pub(crate) enum Table {
     Overlaps = b'l',
     /// By board: how many own edits have come back from the relays.
     Echoes = b'm',
-    /// How near each relay is. Under a name: how far the own clock is ahead of theirs.
+    /// How near each relay is.
     Distances = b'n',
     /// By topic and number.
     Outbox = b'o',

@@ -12,8 +12,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.board_status(id).is_synced {
             return None;
         }
-        let context = &mut self.core.context;
-        let (unix_s, random) = (context.calendar.least_guess(&context.rows), context.rng.random());
+        let (unix_s, random) = (self.core.context.calendar.best_guess(), self.core.context.rng.random());
         self.board_state(id)?.outranking_client(key, unix_s, random)
     }
 

@@ -62,7 +62,6 @@ impl<S: Store, D: Document> Device<S, D> {
             .holdings
             .sweep(now, |topic| matches!(topic, Topic::Board(id) if self.boards.contains_key(id)));
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
-        context.calendar.store_lead(&mut context.rows);
         context.carrier.end_turn(&mut context.link, now);
         let may_dial = !self.renewal.awaits_first;
         if may_dial {
