@@ -42,17 +42,14 @@ pub fn start(
 
     let identity = tessellate_trust::tls::Identity::new(&home.signer.secret, &home.charter.amendments);
     let (_, pinned) = watch::channel(Arc::new(tessellate_trust::tls::server_config(identity, None)));
-    let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default(), false));
-    let browsers = config
-        .browsers
-        .as_ref()
-        .map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone(), true));
+    let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default()));
+    let browsers =
+        config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone()));
     let opens_at = Instant::now() + CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();
-    for (address, tls, ingresses, is_browser) in devices.into_iter().chain(browsers) {
+    for (address, tls, ingresses) in devices.into_iter().chain(browsers) {
         let proxies = Arc::new(Proxies { balancers: config.listen.balancers.clone(), ingresses });
         runtime.spawn(listener::serve(
             bind(address)?,
-            is_browser,
             opens_at,
             tls,
             proxies,

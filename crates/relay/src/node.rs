@@ -119,11 +119,6 @@ impl<S: Store> Node<S> {
         self.gateway.handle_connected(&mut self.owner.shared.cx)
     }
 
-    /// The device came by the listener for browsers.
-    pub fn note_browser(&mut self, session: SessionId) {
-        self.gateway.note_browser(session);
-    }
-
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
         self.owner.shared.cx.scheduler.charge_unqueued(frame_cost(frame));
         self.gateway.handle_frame(&mut self.owner.shared.cx, session, frame);

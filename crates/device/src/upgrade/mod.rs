@@ -51,7 +51,6 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
         charter::convert(rows);
     }
     note_subdocuments(rows);
-    rewind_inbox(rows);
     rows.set_version(STORE_VERSION);
     Ok(())
 }
@@ -97,18 +96,9 @@ fn note_subdocuments(rows: &mut Rows<impl Store>) {
     }
 }
 
-/// Relays hide groups under newer rules from release 0.6, which drops their invitations after a month.
-fn rewind_inbox(rows: &mut Rows<impl Store>) {
-    for key in rows.keys(&Table::Cursor.key()) {
-        if matches!(Topic::from_key(&key[1..]), Some(Topic::Inbox(_))) {
-            rows.delete(key);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use tessellate_wire::{GroupId, UserId};
+    use tessellate_wire::GroupId;
 
     use super::*;
     use crate::{MemoryStore, subdocument_board};
@@ -122,14 +112,5 @@ mod tests {
         }
         convert(&mut rows, WITH_FRAGMENTS).unwrap();
         assert_eq!(rows.of_boards(Table::Outers, group), [(page, BTreeSet::<BoardKey>::new())]);
-    }
-
-    #[test]
-    fn an_upgraded_store_reads_its_invitations_again() {
-        let (mut rows, user) = (Rows::new(MemoryStore::default()), UserId([1; 32]));
-        let keys = [Topic::Inbox(user), Topic::Keys(user)].map(|topic| Table::Cursor.of_topic(topic));
-        keys.iter().for_each(|key| rows.put(key.clone(), &()));
-        convert(&mut rows, WITH_FRAGMENTS).unwrap();
-        assert_eq!(keys.map(|key| rows.get_bytes(&key).is_some()), [false, true]);
     }
 }

@@ -61,7 +61,7 @@ impl Scratch {
 }
 
 impl Connection {
-    pub fn new(Accepted { socket, tls, descriptor, .. }: Accepted) -> Connection {
+    pub fn new(Accepted { socket, tls, descriptor }: Accepted) -> Connection {
         Connection {
             socket: TcpStream::from_std(socket),
             is_unread: false,
@@ -200,8 +200,7 @@ impl Connection {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let device = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let descriptor = std::sync::Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
-        let accepted =
-            Accepted { socket: listener.accept().unwrap().0, tls: None, descriptor, is_browser: false };
+        let accepted = Accepted { socket: listener.accept().unwrap().0, tls: None, descriptor };
         (Box::new(Connection::new(accepted)), device)
     }
 }

@@ -35,7 +35,6 @@ pub struct Accepted {
     pub socket: std::net::TcpStream,
     pub tls: Option<tls::Tls>,
     pub descriptor: OwnedSemaphorePermit,
-    pub is_browser: bool,
 }
 
 /// Follows a certificate as it is renewed.
@@ -66,7 +65,6 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// Hangs up on devices until `opens_at`.
 pub async fn serve(
     listener: TcpListener,
-    is_browser: bool,
     opens_at: Instant,
     tls: Option<Tls>,
     proxies: Arc<Proxies>,
@@ -86,11 +84,8 @@ pub async fn serve(
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
         let proxies = proxies.clone();
         tokio::spawn(async move {
-            let outcome = tokio::time::timeout(
-                HANDSHAKE_TIMEOUT,
-                set_up(socket, tls, &proxies, descriptor, is_browser),
-            )
-            .await;
+            let outcome =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, &proxies, descriptor)).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
                 Ok(accepted) => mailbox.post(Input::Device(accepted)),
                 Err(error) => tracing::debug!("a device's handshake failed: {error:#}"),
@@ -115,7 +110,6 @@ async fn set_up(
     tls: Option<Arc<ServerConfig>>,
     proxies: &Proxies,
     descriptor: OwnedSemaphorePermit,
-    is_browser: bool,
 ) -> anyhow::Result<Accepted> {
     socket.set_nodelay(true)?;
     // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
@@ -125,5 +119,5 @@ async fn set_up(
     let address = proxies.admit(&mut socket, caller).await.context(caller)?;
     let tls = handshake::shake_hands(&mut socket, tls).await.context(address)?;
     tracing::debug!(%address, "a device has connected");
-    Ok(Accepted { socket: socket.into_std()?, tls, descriptor, is_browser })
+    Ok(Accepted { socket: socket.into_std()?, tls, descriptor })
 }

@@ -100,9 +100,6 @@ impl Devices {
     /// The connection's token is its session's number.
     pub fn insert<S: Store>(&mut self, core: &mut Node<S>, registry: &Registry, accepted: Accepted) {
         let session = core.handle_device_connected();
-        if accepted.is_browser {
-            core.note_browser(session);
-        }
         let mut connection = Box::new(Connection::new(accepted));
         let interest = Interest::READABLE | Interest::WRITABLE;
         if registry.register(&mut connection.socket, Token(session.0 as usize), interest).is_err() {

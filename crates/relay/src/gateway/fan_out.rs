@@ -49,10 +49,8 @@ impl Gateway {
         let session_named = |name: u64| self.sessions.named(from, name);
         match message {
             Down::Reply { session, pace, message } => {
-                let Some((id, session)) = session_named(session) else { return };
-                match super::newer_rules::in_place_of(session, &message) {
-                    Some(answers) => answers.iter().for_each(|answer| self.answer(cx, id, answer)),
-                    None => self.reply(cx, id, pace, &message),
+                if let Some((id, _)) = session_named(session) {
+                    self.reply(cx, id, pace, &message);
                 }
             }
             Down::Join { session, topic } => {

@@ -8,7 +8,6 @@ mod dates;
 mod fan_out;
 mod line;
 mod lobby;
-mod newer_rules;
 mod outlook;
 mod pages;
 mod parts;
@@ -93,10 +92,6 @@ impl Gateway {
             self.sessions.send(cx, id, &ToDevice::Release(cx.release));
         }
         id
-    }
-
-    pub fn note_browser(&mut self, id: SessionId) {
-        self.sessions.get_mut(id).into_iter().for_each(|session| session.is_browser = true);
     }
 
     pub fn handle_frame(&mut self, cx: &mut Context, id: SessionId, frame: &[u8]) {

@@ -76,8 +76,6 @@ pub struct Session {
     /// Of the newest federation that the device has.
     pub edition: Edition,
     pub release: Release,
-    /// It came by the listener for browsers, which the npm package also uses in Node.js.
-    pub is_browser: bool,
     /// The key whose token has admitted it.
     pub token_key: Option<PublicKey>,
     pub restarts: u8,

@@ -126,8 +126,6 @@ struct Host {
     life: u64,
     is_powered_off: bool,
     has_later_release: bool,
-    /// Like release 0.6.
-    names_no_features: bool,
     /// That of its last start.
     release: tessellate_wire::Release,
     /// While paused, the steps that came due.

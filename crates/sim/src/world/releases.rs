@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::RngExt;
 use serde::Serialize;
-use tessellate_group::{BASE_RULES, RULES_VERSION};
 use tessellate_wire::activation::{Activation, EndorsedActivation};
 use tessellate_wire::charter::CharterError;
 use tessellate_wire::codec::decode_first;
@@ -14,7 +13,7 @@ use tessellate_wire::link::{Down, Up};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{Features, RelayId, Release, decode, encode};
 
-use super::{Dev, Message, Place, World};
+use super::{Message, Place, World};
 
 /// By default relays ask it of devices too, once it is on.
 pub const LATER_FEATURE: Features = Features::one(63);
@@ -31,12 +30,6 @@ impl World {
             ));
             self.host(place).has_later_release = is_later;
         }
-    }
-
-    /// Restarts the device with the features and the group rules of release 0.6, or again with this release's.
-    pub fn pass_for_release_0_6(&mut self, device: Dev, is_earlier: bool) {
-        self.host(device.into()).names_no_features = is_earlier;
-        self.install_release(device, if is_earlier { BASE_RULES } else { RULES_VERSION });
     }
 
     pub fn upgrade(&mut self, place: impl Into<Place> + Copy) {
@@ -69,9 +62,6 @@ impl World {
         let (host, own) = (self.host(place), Release::own());
         let later = Release { version: [99, 0, 0], features: own.features | LATER_FEATURE };
         host.release = if host.has_later_release { later } else { own };
-        if host.names_no_features {
-            host.release.features = Features::NONE;
-        }
         host.release
     }
 

@@ -1,6 +1,5 @@
 //! A group takes up newer rules only when its devices can follow them, or an admin accepts leaving one behind.
 
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Committed, Refused};
 use tessellate_group::RULES_VERSION;
 use tessellate_sim::{Dev, Setup, World};
@@ -125,25 +124,4 @@ fn wait_for_weeks(is_in_use: bool) {
     world.run_for(seconds(10));
     assert!(!needs_upgrade(&world, cat, group));
     world.assert_members(group, &[ann, bob, cat]);
-}
-
-/// Its command line would revoke no device.
-#[test]
-fn a_native_device_of_release_0_6_is_told_of_a_newer_group_and_joins_it_only_after_its_upgrade() {
-    let mut world = World::new(1);
-    let [ann, cat] = world.add_users();
-    world.pass_for_release_0_6(cat, true);
-    let group = world.group_of(ann, &[]);
-    world.commit(ann, group, world.adding(&[cat]));
-    world.save(ann, group, "early");
-    world.act(cat, |core| core.with_membership(|groups, host| groups.sync(host, group)));
-    world.run_for(seconds(10));
-    let membership = world.device(cat).membership();
-    assert!(membership.is_in_step(group) && membership.groups().next().is_none(), "it holds up a sync");
-    let says_upgrade = |event: &Event| matches!(event, Event::Throttled { refusal, .. } if refusal.to_string().contains("upgrade the app"));
-    assert!(world.events(cat).iter().any(says_upgrade));
-
-    world.pass_for_release_0_6(cat, false);
-    world.run_until("it joins", |world| world.is_member(cat, group));
-    world.await_key(cat, group, "early");
 }
