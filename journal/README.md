@@ -358,7 +358,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### The command line
 
 - [A mistyped id of a further board made a new board](bugs/mistyped-id-makes-a-board.md)
-- [A group under newer rules keeps the command line of 0.6 from revoking](bugs/new-group-stops-old-device-revoking.md) **Open**
+- **Open:** [A group under newer rules keeps the command line of 0.6 from revoking](bugs/new-group-stops-old-device-revoking.md)
 - [A user of 0.6 who had been away for a month could not revoke a device](bugs/month-away-cannot-revoke.md)
 - [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)

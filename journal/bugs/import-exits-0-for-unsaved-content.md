@@ -16,3 +16,5 @@ We chose an edit over a wait in the command, since an edit is stored. So it outl
 **A provider's document** had the same fault, if it came with content that the board had from another's unsaved edit. Most such documents are caches, and an empty edit at once would give a mere reader unsaved work offline, and refused work after a removal.
 So a writer's provider only stays `local` while some of that content may be in records that too few relays are known to hold. It makes the empty edit if that is still so once the board is synced.
 The test is "a document that comes with another's unsaved edit is not called saved before that is". It costs a pass over the document at its first catch-up, and offline such a cache can be `local` where it was `saved`.
+
+A second model tester found that `whenSaved()` still resolved, and that the state stayed `local` for as long as only two relays were up. The device now takes such content for its own work as soon as the app waits for it, or it has caught up without a majority.

@@ -630,9 +630,10 @@ test("a document that comes with another's unsaved edit is not called saved befo
       lib.Y.applyUpdate(copy, lib.Y.encodeStateAsUpdate(provider.doc));
       const second = new lib.TessellateProvider(client, provider.board.id, copy);
       while (second.saveState === 'saving') await new Promise((resolve) => setTimeout(resolve, 20));
-      return second.saveState;
+      const pause = new Promise((resolve) => setTimeout(resolve, 500, 'it waits'));
+      return [second.saveState, await Promise.race([second.whenSaved(), pause])];
     });
-    assert.equal(state, 'local');
+    assert.deepEqual(state, ['local', 'it waits']);
   } finally {
     for (const name of others) world.signalRelay(name, 'SIGCONT');
     await setting;

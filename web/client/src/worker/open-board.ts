@@ -180,7 +180,9 @@ export class OpenBoard {
       this.take(view, view.held);
       status = this.status();
     }
-    if (this.reviewBorrowed(status)) status = this.status();
+    // A sync shows that most borrowed content is saved, but none comes without a majority.
+    const mayYetSync = !status.synced && (!status.caughtUp || this.driver.isInReach);
+    if (!(mayYetSync && status.standing === 'writer') && this.relyOnBorrowed()) status = this.status();
     for (const [id, view] of this.views) {
       // Later edits build on any that were refused, so those have to go again.
       if (view.isLive && status.standing === 'writer' && !view.told?.writable) this.askToCatchUp(view);
@@ -377,13 +379,14 @@ export class OpenBoard {
     }
   }
 
-  /** A sync shows that most such content is saved. Returns whether the rest has become this device's work. */
-  private reviewBorrowed({ synced, standing }: BoardStatus): boolean {
-    if (!synced && standing === 'writer') return false;
+  /** Returns whether any content that documents have borrowed has become this device's work. */
+  relyOnBorrowed(): boolean {
     let isUnheld = false;
     for (const view of this.views.values()) {
       isUnheld ||=
-        standing === 'writer' && !!view.borrowed && this.driver.core.hasUnheld(this.id, view.borrowed);
+        !!view.borrowed &&
+        this.status().standing === 'writer' &&
+        this.driver.core.hasUnheld(this.id, view.borrowed);
       view.borrowed = undefined;
     }
     if (isUnheld) this.relyOnContent();
