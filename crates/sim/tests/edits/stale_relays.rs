@@ -121,12 +121,14 @@ fn carried_after(world: &mut World, device: Dev, claimed: u64) -> usize {
 fn a_device_drops_the_epochs_that_four_relays_hold() {
     let (mut world, [ann, _], group) = with_two_owners_down(1);
     rotate(&mut world, ann, group, 100);
-    assert!(carried_after(&mut world, ann, 10) > 80, "they are dropped too soon");
-    world.stop_tampering();
-    world.start(relay(3));
     // Those of the last 90 days stay, whoever holds them.
     (0..4).for_each(|seat| world.jump_clock(relay(seat), 91 * 86_400, ms(0)));
     world.jump_clock(ann, 91 * 86_400, ms(0));
+    world.run_for(ms(10_000));
+    rotate(&mut world, ann, group, 1);
+    assert!(carried_after(&mut world, ann, 10) > 80, "they are dropped too soon");
+    world.stop_tampering();
+    world.start(relay(3));
     world.run_for(ms(10_000));
     rotate(&mut world, ann, group, 50);
     world.run_for(ms(1_000));
