@@ -34,7 +34,7 @@ Its own folds would then lack that text too. That trades a leak for a wrong answ
 
 ## Holding in place of withholding
 
-Relays can now [hold a newcomer](holding-a-links-guests.md), which is told that it waits. A deleter could mark the subdocument's board as detached, and any earlier writer that loads it could take the mark off. That loses nothing and gives no wrong answer.
+Relays could [hold a newcomer](holding-a-links-guests.md), and tell it that it waits. A deleter could mark the subdocument's board as detached, and any earlier writer that loads it could take the mark off. That loses nothing and gives no wrong answer.
 It was not built, for three reasons.
 
 - A subdocument with a second reference would be closed to every newcomer until an earlier writer happens to load it. Relays cannot ask for that, since no writer can tell whether a reference is left. For a page that nobody opens, the wait has no end.

@@ -188,7 +188,6 @@ impl From<&Refusal> for Code {
             Refusal::Quota(_) => Code::Quota,
             Refusal::DiskFull => Code::RelayFull,
             Refusal::UserBlocked => Code::Blocked,
-            Refusal::AwaitsRenewal => Code::AwaitsMember,
             Refusal::Gone => Code::NotFound,
         }
     }

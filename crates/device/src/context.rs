@@ -55,8 +55,6 @@ pub struct Context<S> {
     pub(crate) sharing: Map<BoardId, Sharing>,
     /// For each space, the ids of the wishes that wait for its further boards' renewals.
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
-    /// For each group in which the device has sealed edits, the last such epoch and whether a link was open in it.
-    pub(crate) links_seen: Map<GroupId, (u64, bool)>,
     pub(crate) differing_folds: u64,
     pub(crate) wrong_snapshots: u64,
     pub(crate) stream: StreamId,

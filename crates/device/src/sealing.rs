@@ -7,7 +7,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::SealStamp;
 use tessellate_wire::codec::decode_first;
-use tessellate_wire::deletion::encode_count;
 use tessellate_wire::record::{Authored, Header, Record};
 use tessellate_wire::{BlobId, Hash, Topic, encode};
 
@@ -58,31 +57,17 @@ pub(crate) fn parse_authored(record: &[u8]) -> Option<Authored<'_>> {
     }
 }
 
-/// What a body says in the clear.
-#[derive(Clone, Copy)]
-pub(crate) struct Label {
-    pub count: u64,
-    /// See [`tessellate_wire::deletion`].
-    pub deletes: bool,
-}
-
-impl From<u64> for Label {
-    fn from(count: u64) -> Label {
-        Label { count, deletes: false }
-    }
-}
-
 impl<S: Store> Core<S> {
     pub fn seal(
         &mut self,
         topic: &Topic,
         header: Header,
-        Label { count, deletes }: Label,
+        count: u64,
         plaintext: &[u8],
         key: &ContentKey,
     ) -> Bytes {
         let sealed = key.seal(&encode(&(topic, &header, count)), plaintext, &mut self.context.rng);
-        self.sign(topic, header, &[encode_count(count, deletes), sealed].concat())
+        self.sign(topic, header, &[encode(&count), sealed].concat())
     }
 
     /// The same record as the one that `stamp` is of, if the key and the input are the same.
@@ -90,13 +75,13 @@ impl<S: Store> Core<S> {
         &self,
         topic: &Topic,
         header: Header,
-        Label { count, deletes }: Label,
+        count: u64,
         plaintext: &[u8],
         key: &ContentKey,
         stamp: SealStamp,
     ) -> Option<Bytes> {
         let sealed = key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?;
-        Some(self.sign(topic, header, &[encode_count(count, deletes), sealed].concat()))
+        Some(self.sign(topic, header, &[encode(&count), sealed].concat()))
     }
 
     pub fn sign(&self, topic: &Topic, header: Header, body: &[u8]) -> Bytes {

@@ -103,8 +103,6 @@ pub enum Table {
     Removals = b'3',
     /// A board that may have a snapshot which awaits its confirmation.
     Proposed = b'4',
-    /// A board, to itself and where its announced deletions lie.
-    Deletions = b'5',
     /// A board, to what is known of the removed attachments that its versions hold.
     Holds = b'7',
     /// A blob, a log and a position, to the object in the bucket that ends there.
@@ -139,8 +137,9 @@ impl Table {
                 InAMove::Rebuilt
             }
             // It pulls the records and their notices, which lead to these.
-            Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds
-            | Deletions => InAMove::Rebuilt,
+            Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
+                InAMove::Rebuilt
+            }
             // It pulls the rows or the records, and then compares them with the bucket.
             Objects | Unmatched => InAMove::Rebuilt,
             // The note of each board says which fence it owes.

@@ -71,10 +71,6 @@ impl Client {
     /// those to drop what is old. It also waits for versions, and for mail such as keys that the device hands back after its removal.
     /// A program that runs for only a moment calls this, with a timeout, before it closes.
     pub async fn finish_upkeep(&self) -> Result<()> {
-        self.shared.act(|state| {
-            state.device.hasten_renewals();
-            Ok(())
-        })?;
         self.shared.wait_for(|state| Ok((!state.device.has_upkeep()).then_some(()))).await
     }
 

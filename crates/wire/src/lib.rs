@@ -11,7 +11,6 @@ pub mod charter;
 pub mod chooser;
 pub mod codec;
 pub mod crypto;
-pub mod deletion;
 pub mod device;
 pub mod dormant;
 pub mod epoch;

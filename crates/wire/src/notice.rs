@@ -58,11 +58,6 @@ impl SnapshotNotice {
         Hash::of("tessellate presented snapshot", &digest)
     }
 
-    /// The same while it is only a stopgap, from which a link's guests start.
-    pub fn stopgap_digest(digest: Hash) -> Hash {
-        Hash::of("tessellate stopgap snapshot", &digest)
-    }
-
     pub fn round(&self) -> Round {
         self.inputs.as_ref().map(|inputs| inputs.round).unwrap_or_default()
     }

@@ -40,10 +40,6 @@ pub enum Refusal {
     Outdated { lacking: Features },
     #[error("this relay's operator has blocked the user")]
     UserBlocked,
-    #[error(
-        "content was deleted just before this user joined, so the board waits until one of its writers is online"
-    )]
-    AwaitsRenewal,
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]

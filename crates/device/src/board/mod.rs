@@ -54,7 +54,7 @@ use self::kept::Kept;
 use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
-pub(crate) use self::residue::{has_come, has_residue, hasten_closed, must_announce, note_closed_edit};
+pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::{can_present, is_only_being_checked};
 use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
@@ -219,14 +219,6 @@ impl<D: Document> Board<D> {
         let (context, witnesses) = (&mut core.context, &mut self.witnesses);
         full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, is_hurried)
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
-    }
-
-    /// The renewal that an open link is owed skips its pause.
-    pub fn hasten_renewal<S: Store>(&mut self, context: &mut Context<S>) {
-        if let Some(full) = &mut self.full {
-            full.content.residue.hasten(context);
-            full.renewing.retry_at = Time(0);
-        }
     }
 
     pub fn may_begin_renewal(&self, now: Time) -> bool {

@@ -25,9 +25,6 @@ const REMEMBERED_LOADS: usize = 8;
 /// Reading a record takes about as long as loading this much of a snapshot.
 const BYTES_PER_RECORD: u64 = 256;
 
-/// A guest hears of a stopgap as soon as its own relay does, and other relays may take a moment longer.
-const ROUNDS_FOR_STOPGAP: u8 = 3;
-
 /// The snapshots that the relay has offered, and which of them the device is loading.
 #[derive(Default, Clone)]
 pub(super) struct Offers {
@@ -44,15 +41,11 @@ pub(super) struct Choice {
     backing: Backing,
     /// Its signers alone do not make it sound, and the own relay may only pretend to have trimmed under it.
     needs_vouchers: bool,
-    /// How often witnesses are asked again if they do not vouch for it.
-    rounds_left: u8,
 }
 
 /// Who stands behind a snapshot. Any but the best is a last resort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Backing {
-    /// Relays start a link's guests from it, since nothing better covers a deletion from before their joining.
-    Stopgap,
     /// An admin has presented it, and nobody has confirmed it.
     Inviter,
     /// It may be from when nobody else could write.
@@ -72,7 +65,7 @@ enum Worth {
 
 impl Choice {
     pub fn is_only_presented(&self) -> bool {
-        self.backing <= Backing::Inviter
+        self.backing == Backing::Inviter
     }
 
     /// `None` while witnesses may yet vouch for it.
@@ -84,18 +77,9 @@ impl Choice {
     ) -> Option<bool> {
         if self.needs_vouchers {
             let digest = self.notice.digest();
-            let digest = match self.backing {
-                Backing::Stopgap => SnapshotNotice::stopgap_digest(digest),
-                Backing::Inviter => SnapshotNotice::presented_digest(digest),
-                _ => digest,
-            };
+            let digest =
+                if self.is_only_presented() { SnapshotNotice::presented_digest(digest) } else { digest };
             self.needs_vouchers = !witnesses.vouch_for(&mut core.context, topic, digest)?;
-            if self.needs_vouchers && self.rounds_left > 0 {
-                self.rounds_left -= 1;
-                witnesses.replace_round(core.context.now());
-                core.context.agenda.touch(topic);
-                return None;
-            }
         }
         Some(!self.needs_vouchers)
     }
@@ -258,16 +242,12 @@ impl Offers {
         let usable = self.confirmed(core, content.board, is_of_use).into_iter().filter(|choice| {
             choice.backing == Backing::Sound || self.worth(&choice.notice, content, feed) == Worth::Needed
         });
-        let best = usable.max_by_key(|Choice { notice, backing, .. }| {
+        usable.max_by_key(|Choice { notice, backing, .. }| {
             (*backing > Backing::OneUser, feed.cursor.distance_to(&notice.covers), *backing)
-        })?;
-        Some(Choice {
-            rounds_left: if best.backing == Backing::Stopgap { ROUNDS_FOR_STOPGAP } else { 0 },
-            ..best
         })
     }
 
-    /// Each of those that writers have confirmed, or that this user is to start from unconfirmed, once.
+    /// Each of those that writers have confirmed, or that an admin has presented to this user, once.
     pub fn confirmed<S: Store>(
         &self,
         core: &mut Core<S>,
@@ -294,7 +274,7 @@ impl Offers {
             };
             let statement = Endorsement { board, snapshot: notice.digest() };
             let needs_vouchers = backing < Backing::Sound && !self.is_endorsed(core, statement);
-            choices.push(Choice { notice: notice.clone(), backing, needs_vouchers, rounds_left: 0 });
+            choices.push(Choice { notice: notice.clone(), backing, needs_vouchers });
         }
         for (header, notice) in notices.iter().filter(|(header, _)| Stance::of(header) == Stance::Presents) {
             // A sole writer's confirmation counts for nothing at the relays that heard of its add first.
@@ -310,28 +290,12 @@ impl Offers {
                     Endorsement { board, snapshot: SnapshotNotice::presented_digest(notice.digest()) };
                 let needs_vouchers =
                     !is_admin(core, board, header.author) && !self.is_endorsed(core, statement);
-                let choice = Choice {
-                    notice: notice.clone(),
-                    backing: Backing::Inviter,
-                    needs_vouchers,
-                    rounds_left: 0,
-                };
+                let choice = Choice { notice: notice.clone(), backing: Backing::Inviter, needs_vouchers };
                 match known {
                     None => choices.push(choice),
                     Some(index) if !needs_vouchers => choices[index] = choice,
                     Some(_) => {}
                 }
-            }
-        }
-        for (header, notice) in notices.iter().filter(|(header, _)| Stance::of(header) == Stance::Proposes) {
-            let is_alone = notices.iter().filter(|(_, other)| other == notice).count() == 1;
-            if is_alone && could_write(core, board, header) && is_wanted(notice) {
-                choices.push(Choice {
-                    notice: notice.clone(),
-                    backing: Backing::Stopgap,
-                    needs_vouchers: true,
-                    rounds_left: 0,
-                });
             }
         }
         choices

@@ -14,7 +14,7 @@ use tessellate_wire::{BlobId, BoardId, Hash, Topic};
 
 use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
-use super::snapshot::{Stance, can_present, is_admin, parse_notice};
+use super::snapshot::{Stance, is_admin, parse_notice};
 use super::timers::{HASTE_FOR_LINKS, LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
 use crate::context::{Context, Core};
 use crate::document::outline;
@@ -28,8 +28,6 @@ use crate::sealing::{edits_of, parse_authored};
 use crate::{EditId, Store};
 
 const MOST_DOUBLINGS: u32 = 12;
-/// With more unconfirmed proposals, a further one waits for its time or for a guest. Each takes room until a trim.
-const MOST_HASTENED: u32 = 4;
 
 /// It is written when a renewal becomes due or is made, and not for each edit.
 #[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
@@ -52,9 +50,6 @@ struct Schedule {
     /// The date of the last snapshot's notice.
     #[serde(deserialize_with = "or_default")]
     renewed_s: u64,
-    /// The next renewal waits for nothing.
-    #[serde(deserialize_with = "or_default")]
-    is_hastened: bool,
 }
 
 pub(super) struct Residue {
@@ -92,15 +87,10 @@ impl Schedule {
         let (since, wait) =
             (self.since_s.filter(|_| self.covering.is_none())?, wait.saturating_mul(share) / 256);
         Some(match (self.has_link, self.is_own) {
-            _ if self.is_hastened => since,
             (false, _) => since.saturating_add(wait),
             (true, false) => since.saturating_add(wait / HASTE_FOR_LINKS),
             (true, true) => since.max(self.renewed_s.saturating_add(wait / HASTE_FOR_LINKS)),
         })
-    }
-
-    fn hasten(&mut self) {
-        self.is_hastened = self.unconfirmed < MOST_HASTENED;
     }
 
     fn store<S: Store>(&self, context: &mut Context<S>, board: BoardId) {
@@ -134,28 +124,6 @@ pub(crate) fn note_closed_edit<S: Store>(context: &mut Context<S>, board: BoardI
             schedule.store(context, board);
         }
     }
-}
-
-/// The same as [`Residue::hasten`], for a board that is closed.
-pub(crate) fn hasten_closed<S: Store>(context: &mut Context<S>, board: BoardId) {
-    if let Some(mut schedule) = context.rows.get::<Schedule>(&Table::Residue.of_board(board)) {
-        schedule.hasten();
-        schedule.store(context, board);
-    }
-}
-
-/// Whether an own edit that is sealed in this epoch [tells relays](tessellate_wire::deletion) that it deletes.
-pub(crate) fn must_announce<S: Store>(core: &mut Core<S>, board: BoardId, epoch: u64, update: &[u8]) -> bool {
-    let context = &mut core.context;
-    if !context.config.takes_snapshots || !can_present(context) {
-        return false;
-    }
-    if context.links_seen.get(&board.group).is_none_or(|(seen_in, _)| *seen_in != epoch) {
-        let has_link = !core.membership.invites(context, board.group).is_empty();
-        context.links_seen.insert(board.group, (epoch, has_link));
-    }
-    // A board that keeps its history has no residue.
-    context.links_seen[&board.group].1 && leaves_residue(update, false) && has_residue(&context.rows, board)
 }
 
 /// As far as a closed board has been read.
@@ -241,11 +209,6 @@ impl Residue {
 
     pub fn set_has_link<S: Store>(&mut self, context: &mut Context<S>, has_link: bool) {
         self.reschedule(context, |schedule, _| schedule.has_link = has_link);
-    }
-
-    /// Call it if the group has an open link, and the device may be gone before the pause between renewals ends.
-    pub fn hasten<S: Store>(&mut self, context: &mut Context<S>) {
-        self.reschedule(context, |schedule, _| schedule.hasten());
     }
 
     pub fn add_own<S: Store>(&mut self, context: &mut Context<S>, edit: EditId) {
@@ -430,7 +393,6 @@ impl Residue {
                 Some(Stage::Proposed(blob)) => schedule.since_s.map(|_| blob),
                 _ => schedule.covering.filter(|_| stance != Stance::Confirms),
             };
-            schedule.is_hastened &= schedule.covering.is_none();
         });
         self.end_if_gone(context);
     }
@@ -439,8 +401,7 @@ impl Residue {
         if self.is_placed() && self.through.is_empty() && !self.coverage.has_stale() {
             self.has_ended |= !self.is_empty();
             self.reschedule(context, |schedule, _| {
-                (schedule.since_s, schedule.is_own, schedule.covering) = (None, false, None);
-                schedule.is_hastened = false;
+                (schedule.since_s, schedule.is_own, schedule.covering) = (None, false, None)
             });
         }
     }

@@ -70,9 +70,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.report_refreshed(id);
         }
         self.unwatched.remove(&id);
-        if self.core.context.backstage.remove(&id).is_none() {
-            self.hasten_renewal(id);
-        }
+        self.core.context.backstage.remove(&id);
         if let Some(mut board) = self.boards.remove(&id) {
             self.shorthand.forget(id);
             board.close(&mut self.core, &mut self.outbox);

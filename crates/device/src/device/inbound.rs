@@ -489,11 +489,6 @@ impl<S: Store, D: Document> Device<S, D> {
             let throttled = |board| Event::Throttled { board, refusal: refusal.clone() };
             core.context.events.extend(topic.board().map(throttled));
         }
-        if let (Refusal::AwaitsRenewal, Some(board)) = (&refusal, topic.board())
-            && core.context.refusals.by_board.get(&board) != Some(&refusal)
-        {
-            core.context.emit(Event::Throttled { board, refusal: refusal.clone() });
-        }
         match (operation, board) {
             (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),
             (Operation::Resubscribe, _) => self.subscriptions.ask_one_by_one(&mut core.context),

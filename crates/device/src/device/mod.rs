@@ -210,7 +210,6 @@ impl<S: Store, D: Document> Device<S, D> {
             sending: Default::default(),
             sharing: Default::default(),
             shared_spaces: Default::default(),
-            links_seen: Default::default(),
             differing_folds: 0,
             wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),

@@ -6,8 +6,8 @@ use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
-use crate::board::{Board, has_come, hasten_closed};
-use crate::context::{Context, Core, Standing};
+use crate::board::{Board, has_come};
+use crate::context::{Context, Standing};
 use crate::membership::Role;
 use crate::rows::Table;
 use crate::timers::{SHARED_WITHIN, TRY_AGAIN_AFTER};
@@ -75,24 +75,6 @@ impl<S: Store, D: Document> Device<S, D> {
             self.advance_sharing(id);
         } else if !self.boards.contains_key(&id) {
             self.open_if_renewal_is_due(id);
-        }
-    }
-
-    /// Begins the renewals that a link's guests would otherwise have to wait for. Call it before the device stops.
-    pub fn hasten_renewals(&mut self) {
-        self.core.context.boards_with_renewals().into_iter().for_each(|id| self.hasten_renewal(id));
-    }
-
-    pub(super) fn hasten_renewal(&mut self, id: BoardId) {
-        let Core { context, membership, .. } = &mut self.core;
-        let is_owed = context.rows.get::<u64>(&Table::Renewals.of_board(id)).is_some();
-        if is_owed && !membership.invites(context, id.group).is_empty() {
-            match self.boards.get_mut(&id) {
-                Some(board) => board.hasten_renewal(context),
-                None => hasten_closed(context, id),
-            }
-            self.renewal_retries.remove(&id);
-            context.agenda.touch(Topic::Board(id));
         }
     }
 

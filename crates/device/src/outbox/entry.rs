@@ -12,13 +12,12 @@ use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelayId, RelaySet, StreamId, Time, Topic, encode};
 
-use crate::board::must_announce;
 use crate::context::{Context, Core};
 use crate::fragment::Fragment;
 use crate::link::Link;
 use crate::membership::ContentKey;
 use crate::rows::{Table, Ticket, or_default};
-use crate::sealing::{Label, Payload, stamp_of};
+use crate::sealing::{Payload, stamp_of};
 use crate::{EditId, Edits, Store};
 
 static NO_UPDATE: Bytes = Bytes::new();
@@ -69,12 +68,6 @@ impl Cargo {
             Cargo::Fragment { number, fragment, .. } => Some(fragment.edit(*number)?.numbers.last()),
             _ => self.edits().map(|(edits, _)| edits.first),
         }
-    }
-
-    /// The update that it holds or completes. That of an attachment's removal is empty.
-    fn content(&self) -> Option<&Bytes> {
-        let removes = matches!(self, Cargo::Edits { blob: Some(_), .. });
-        self.edits().map(|(_, update)| update).filter(|update| removes || !update.is_empty())
     }
 
     /// The edits that it holds or completes, and their update.
@@ -283,16 +276,11 @@ impl Entry {
         }
         let author = core.id;
         let header = |kind, stream, sequence| Header { kind, epoch, author, stream, sequence };
-        let deletes = self
-            .cargo
-            .content()
-            .zip(topic.board())
-            .is_some_and(|(update, board)| key.is_some() && must_announce(core, board, epoch, update));
         let seal = |core: &mut Core<S>, header: Header, count: u64, plaintext: &[u8]| {
-            let (key, label) = (&key?.1, Label { count, deletes });
+            let key = &key?.1;
             let same =
-                self.stamp.and_then(|stamp| core.seal_again(topic, header, label, plaintext, key, stamp));
-            Some(same.unwrap_or_else(|| core.seal(topic, header, label, plaintext, key)))
+                self.stamp.and_then(|stamp| core.seal_again(topic, header, count, plaintext, key, stamp));
+            Some(same.unwrap_or_else(|| core.seal(topic, header, count, plaintext, key)))
         };
         let record = match &self.cargo {
             Cargo::Record(record) => record.clone(),

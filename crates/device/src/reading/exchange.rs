@@ -12,8 +12,6 @@ use crate::refusals::PutOff;
 
 /// Failures in a row after which another relay is tried.
 const PATIENCE: u32 = 8;
-/// The same for a board that awaits a renewal, which only a liar says alone. These take about a minute.
-const PATIENCE_WITH_HOLDS: u32 = 32;
 /// A timeout counts as this many refusals.
 const TIMEOUT_WEIGHT: u32 = 4;
 /// A relay that loses more than one answer in this many is left too, though never two in a row.
@@ -29,8 +27,6 @@ pub(crate) struct Exchange {
     /// Timeouts, each weighed against the answers that have come since.
     lost: u32,
     put_off: PutOff,
-    /// How often the relay has said that the board awaits a renewal.
-    holds: u32,
 }
 
 impl Exchange {
@@ -85,14 +81,6 @@ impl Exchange {
     /// The relay refused, or its answer was of no use.
     pub fn retry_later<S: Store>(&mut self, context: &mut Context<S>, refusal: Option<&Refusal>) {
         self.is_asked = false;
-        if refusal == Some(&Refusal::AwaitsRenewal) {
-            self.due = context.retry_time(None, self.holds);
-            self.holds = self.holds.wrapping_add(1);
-            if self.holds.is_multiple_of(PATIENCE_WITH_HOLDS) {
-                context.report(Trouble::Stuck);
-            }
-            return;
-        }
         self.due = match refusal {
             Some(refusal) => self.put_off.add(context, refusal, self.failures),
             None => context.retry_time(None, self.failures),

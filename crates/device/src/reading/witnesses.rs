@@ -213,12 +213,6 @@ impl Witnesses {
         (is_vouched || is_over).then_some(is_vouched)
     }
 
-    /// Its answers may be older than a snapshot that they have not vouched for.
-    pub fn replace_round(&mut self, now: Time) {
-        self.round = None;
-        self.ask_by(now);
-    }
-
     /// The own relay will not ask for now.
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.round = None;

@@ -78,7 +78,6 @@ impl<S: Store> Owner<S> {
                     self.list_board(board, Some(bytes));
                 }
             }
-            self.note_deletions(board, run);
         }
         for bytes in run.records.iter() {
             match *topic {

@@ -71,9 +71,6 @@ impl<S: Store> Owner<S> {
         for board in self.shared.audiences.boards_of(group) {
             self.snapshot_questions.handle_epoch(&mut self.shared, board);
         }
-        if added_in.is_some() {
-            self.snapshot_questions.consider_held(&mut self.shared, group);
-        }
     }
 
     pub(super) fn evict(

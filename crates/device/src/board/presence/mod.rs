@@ -143,7 +143,7 @@ impl Presence {
         // The clock keeps rising when the board is closed and opened again.
         let (sent_at, stream) = (core.context.now(), core.context.stream);
         let header = Header { kind: Kind::Presence, epoch, author: core.id, stream, sequence: sent_at.0 };
-        let record = core.seal(&Topic::Board(board), header, 1.into(), &self.own, key);
+        let record = core.seal(&Topic::Board(board), header, 1, &self.own, key);
         let (id, state) = (BaseId::of(board, &record), self.own.clone());
         self.base = Some(OwnBase { id, epoch, state, sent_at, patches: 0, excess_bytes: 0 });
         record

@@ -54,7 +54,7 @@ impl<S: Store> Owner<S> {
                 == *dormant
     }
 
-    /// Whether the device may read the group, and no snapshot there may have to be made or confirmed. It caches nothing.
+    /// Whether the device may read the group, and no snapshot there awaits a member's confirmation. It caches nothing.
     fn is_plain_reader(&mut self, Caller { device, .. }: Caller, group: GroupId) -> bool {
         let shared = &mut self.shared;
         shared.heavy_reads.check(group.0).is_ok()
@@ -62,7 +62,6 @@ impl<S: Store> Owner<S> {
             && shared.with_epochs(|epochs, host| epochs.access(host, group, device) >= Access::Read)
             && shared.with_epochs(|epochs, host| epochs.knows_readers(host, group))
             && shared.store.get(&Table::Proposed.key(&group.first_board().to_bytes())).is_none()
-            && Table::Deletions.scan_group(&shared.store, group, &group.0, 1).is_empty()
             && self.check_briefed(group).is_ok()
     }
 }

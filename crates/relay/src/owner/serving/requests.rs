@@ -140,7 +140,6 @@ impl<S: Store> Owner<S> {
                 (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
                 _ => {
                     self.check_newcomers_fetch(caller.device, topic, &cursor)?;
-                    self.check_held(caller.device, topic, &cursor)?;
                     self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?
                 }
             },

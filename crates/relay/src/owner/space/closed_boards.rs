@@ -29,18 +29,17 @@ impl<S: Store> Owner<S> {
     /// A device that has used no other board listens to its group only through the first.
     pub(in crate::owner) fn ask_subscriber(&mut self, board: BoardId) {
         self.snapshot_questions.consider(&mut self.shared, board);
-        if board.is_first() && self.shared.board_count(board.group) > 0 {
-            match self.shared.is_over_quota(board.group) {
-                true => self.ask_newly_come(board.group),
-                false => self.snapshot_questions.consider_held(&mut self.shared, board.group),
-            }
+        if board.is_first()
+            && self.shared.is_over_quota(board.group)
+            && self.shared.board_count(board.group) > 0
+        {
+            self.ask_newly_come(board.group);
         }
     }
 
     /// A member has connected, perhaps for only a moment and with no board open.
     pub(in crate::owner) fn ask_newly_come(&mut self, group: GroupId) {
         self.snapshot_questions.consider_proposed(&mut self.shared, group);
-        self.snapshot_questions.consider_held(&mut self.shared, group);
         if self.shared.is_over_quota(group) {
             self.free_closed_boards(group);
         }

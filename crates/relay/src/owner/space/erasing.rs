@@ -58,7 +58,7 @@ fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Op
 }
 
 fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {
-    for table in [Table::Snapshots, Table::Proposed, Table::Deletions, Table::Authors] {
+    for table in [Table::Snapshots, Table::Proposed, Table::Authors] {
         table.delete(&mut shared.store, &board.to_bytes());
     }
     shared.unlist_board(board);

@@ -9,11 +9,10 @@ use tessellate_group::{Access, Roster};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::hold::Hold;
 use tessellate_wire::log::{Head, Heads, LogId, Records, head_of, records_under};
-use tessellate_wire::record::{Header, SnapshotNotice};
+use tessellate_wire::record::Header;
 use tessellate_wire::retired::{Retired, is_mark};
-use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
 
-use super::deletions::Exposure;
 use super::objections::Objector;
 use super::retention::Trim;
 use super::snapshot_list::{Snapshot, Snapshots};
@@ -31,11 +30,8 @@ pub struct History {
     joined: Map<DeviceId, u64>,
     /// On the removed attachments that [versions](super::versions) keep.
     pub holds: Vec<Hold>,
-    /// The author and epoch of each snapshot that is only [presented](super::presented), or may be a stopgap.
+    /// The author and epoch of each snapshot that is only [presented](super::presented).
     pub presenters: Vec<(DeviceId, u64)>,
-    exposure: Option<Exposure>,
-    /// What a witness names for the proposals that may be a [stopgap](super::deletions).
-    pub stopgaps: Vec<Hash>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
     /// Those that devices are not told of.
@@ -67,15 +63,6 @@ impl History {
         self.joined.get(&device).copied().unwrap_or(0)
     }
 
-    /// Whether it waits for a snapshot that covers a [deletion](super::deletions) from before its joining.
-    pub fn is_held(&self, device: DeviceId) -> bool {
-        self.held_after().is_some_and(|epoch| epoch < self.joined(device))
-    }
-
-    pub fn held_after(&self) -> Option<u64> {
-        self.exposure.as_ref()?.held_after
-    }
-
     pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
         self.users.get(&device).copied()
     }
@@ -94,8 +81,7 @@ impl History {
     }
 
     fn note_members(&mut self, roster: &Roster) {
-        let epochs = self.curtains.iter().map(|curtain| curtain.epoch).chain(self.held_after());
-        let oldest = epochs.min().unwrap_or(u64::MAX);
+        let oldest = self.curtains.iter().map(|curtain| curtain.epoch).min().unwrap_or(u64::MAX);
         let first = roster.joinings();
         self.joined =
             roster.seats().filter_map(|(device, seat)| Some((device, *first.get(&seat.user)?))).collect();
@@ -210,10 +196,6 @@ impl<S: Store> Shared<S> {
         let mut offered = self.on_offer(&topic, &snapshots);
         let presented = snapshots.presented(&self.topic(&topic).logs);
         offered.extend(presented.into_iter().filter(|one| snapshots.hiding_epoch(one) < joined));
-        let exposure = self.history(board).exposure.as_ref().filter(|it| it.since < joined);
-        let stopgap = exposure.and_then(|it| it.stopgap);
-        offered
-            .extend(snapshots.0.iter().filter(|one| !one.is_confirmed && Some(one.notice.blob) == stopgap));
         offered.retain(|one| !self.is_hidden(device, board, one.notice.blob));
         offered.into_iter().flat_map(|one| &one.records).collect()
     }
@@ -243,7 +225,8 @@ impl<S: Store> Shared<S> {
 
     /// Of a snapshot that trims nothing. It hides an earlier one of any round.
     fn curtain_without_trim(&self, start: &Snapshot, snapshots: &Snapshots) -> Curtain {
-        let earlier = snapshots.0.iter().filter(|old| start.hides(old)).map(|old| old.notice.blob);
+        let is_earlier = |old: &&Snapshot| start.replaces(old) || start.includes(old) && !old.includes(start);
+        let earlier = snapshots.0.iter().filter(is_earlier).map(|old| old.notice.blob);
         let is_no_snapshot = |blob: &BlobId| snapshots.0.iter().all(|one| one.notice.blob != *blob);
         let released = start.notice.releases.iter().copied().filter(is_no_snapshot);
         let blobs = earlier.chain(released).filter(|blob| *blob != start.notice.blob).collect();
@@ -297,12 +280,6 @@ impl<S: Store> Shared<S> {
         }
         let presented = snapshots.presented(&logs);
         curtains.extend(presented.iter().map(|one| self.curtain_without_trim(one, &snapshots)));
-        let exposure = self.exposure(board, &logs, &snapshots);
-        let candidates = exposure.iter().flat_map(|it| it.candidates.iter().map(move |place| (it, *place)));
-        let candidates = Vec::from_iter(candidates.map(|(it, place)| (it, &snapshots.0[place])));
-        for (exposure, one) in candidates.iter().filter(|(it, one)| it.stopgap == Some(one.notice.blob)) {
-            curtains.push(Curtain { epoch: exposure.since, ..self.curtain_without_trim(one, &snapshots) });
-        }
         // Writers decline such a proposal, since it may hold what was deleted before a standing snapshot.
         let is_stale = |one: &&Snapshot| {
             !one.is_confirmed
@@ -316,7 +293,7 @@ impl<S: Store> Shared<S> {
             covers: Heads::new(),
             blobs: [one.notice.blob].into_iter().collect(),
         }));
-        let has_newcomers = curtains.iter().any(|curtain| Some(curtain.epoch) < epoch) || exposure.is_some();
+        let has_newcomers = curtains.iter().any(|curtain| Some(curtain.epoch) < epoch);
         let (objectors, erased_logs) = (retention.objectors, self.erased_logs(board, &logs, &snapshots));
         let mut history =
             History { epoch, curtains, retained_records, erased_logs, objectors, ..History::default() };
@@ -328,12 +305,7 @@ impl<S: Store> Shared<S> {
             .0
             .iter()
             .filter(|one| !presented.is_empty() && one.is_only_presented() && !snapshots.is_replaced(one));
-        history.presenters = unchecked.map(|one| (one.signers[0].0, one.own_hiding_epoch())).collect();
-        for (exposure, one) in candidates {
-            history.presenters.push((one.signers[0].0, exposure.since));
-            history.stopgaps.push(SnapshotNotice::stopgap_digest(one.notice.digest()));
-        }
-        history.exposure = exposure;
+        history.presenters = unchecked.map(|one| (one.signers[0].0, one.epoch())).collect();
         history.holds = self.holds_of(board, &snapshots);
         for snapshot in
             snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)

@@ -55,8 +55,6 @@ pub struct Survey {
     put_off_in: u64,
     /// The answers that may name records under a snapshot which have yet to come. Those would be delivered live.
     claims: BTreeMap<RelayId, Holding>,
-    /// One who waits has come by a link, so any record that has yet to come may be a [deletion](super::deletions).
-    is_for_guest: bool,
 }
 
 impl<S: Store> Owner<S> {
@@ -101,9 +99,6 @@ impl<S: Store> Owner<S> {
             let (id, began, put_off_in) = (shared.cx.random(), shared.cx.now(), survey.put_off_in);
             *survey = Survey { epoch, id, began, put_off_in, ..Survey::default() };
         }
-        let roster = shared.with_epochs(|epochs, host| epochs.roster(host, board.group));
-        survey.is_for_guest |=
-            roster.is_some_and(|it| it.seat(device).is_some_and(|it| it.invited_by.is_some()));
         let is_complete = is_put_off || survey.advance(shared, board);
         shared.topic(&Topic::Board(board)).survey = Some(survey);
         is_complete.then_some(()).ok_or(SURVEYING)
@@ -206,17 +201,11 @@ impl<S: Store> Owner<S> {
             self.shared.shorten_claim(&mut holding);
             survey.answered.insert(from.relay);
             survey.claims.insert(from.relay, holding.clone());
-            if !page.snapshots.0.is_empty() || survey.is_for_guest {
+            if !page.snapshots.0.is_empty() {
                 self.want_now(from, holding);
             }
         }
         self.shared.topic(topic).survey = Some(survey);
-    }
-
-    /// The last epoch before those that have added users since repair last caught up.
-    pub(super) fn epoch_before_recent_joins(&mut self, group: GroupId) -> u64 {
-        let before = self.recent_joins(group).map(|epochs| epochs.start().saturating_sub(1));
-        before.or(self.shared.group(group).epoch()).unwrap_or(0)
     }
 
     fn recent_joins(&mut self, group: GroupId) -> Option<RangeInclusive<u64>> {
@@ -250,13 +239,7 @@ impl<S: Store> Shared<S> {
 
     /// Whether the fetch is for a snapshot or for records from before that epoch. `may_go_on` excuses a reading that has
     /// passed some of those records.
-    pub(super) fn reads_before(
-        &mut self,
-        joined: u64,
-        topic: Topic,
-        cursor: &Heads,
-        may_go_on: bool,
-    ) -> bool {
+    fn reads_before(&mut self, joined: u64, topic: Topic, cursor: &Heads, may_go_on: bool) -> bool {
         let board = match topic {
             Topic::Board(board) => board,
             Topic::Blob(board, blob) => {
@@ -297,7 +280,7 @@ impl Survey {
 
     /// Returns whether three peers have been heard, or all that are in touch. One of those may be lying.
     fn advance(&mut self, shared: &mut Shared<impl Store>, board: BoardId) -> bool {
-        let has_gap = !self.claims.is_empty() && (self.is_for_guest || shared.lacks_hidden_records(board));
+        let has_gap = !self.claims.is_empty() && shared.lacks_hidden_records(board);
         self.claims.retain(|_, holding| has_gap && is_lacking(shared, holding));
         let (now, shard) = (shared.cx.now(), board.shard().0);
         let in_touch = match now - shared.cx.started < SILENCE {

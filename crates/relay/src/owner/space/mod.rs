@@ -4,7 +4,6 @@ pub mod allowances;
 pub mod closed_boards;
 pub mod cut_queue;
 mod cuts;
-mod deletions;
 mod endorsements;
 pub mod erasing;
 pub mod erasures;

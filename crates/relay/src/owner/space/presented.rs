@@ -104,7 +104,7 @@ impl Snapshots {
             }
         };
         let replaced = self.0.iter().filter(has_no_trim).filter(|old| snapshot.replaces(old));
-        replaced.map(Snapshot::own_hiding_epoch).fold(snapshot.own_hiding_epoch(), u64::min)
+        replaced.map(Snapshot::epoch).fold(snapshot.epoch(), u64::min)
     }
 }
 
@@ -157,7 +157,7 @@ impl<S: Store> Shared<S> {
         for place in places {
             let (old, blob) = (&listed.0[place], listed.0[place].notice.blob);
             let since = listed.hiding_epoch(old);
-            let until = listed.presented_after(old).map(Snapshot::own_hiding_epoch).min().unwrap_or(since);
+            let until = listed.presented_after(old).map(Snapshot::epoch).min().unwrap_or(since);
             if room > 0
                 && self.group_usage(board.group) < self.cx.limits.group_stored_bytes / 2
                 && joinings.iter().any(|(_, joined)| since < *joined && *joined <= until)

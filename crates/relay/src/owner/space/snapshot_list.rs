@@ -57,9 +57,6 @@ pub struct Snapshot {
     /// It is only presented, and its blob is freed or about to be.
     #[serde(skip)]
     pub is_spent: bool,
-    /// The epoch of the earliest [deletion](super::deletions) that it is the first to cover.
-    #[serde(skip)]
-    pub ends_deletion_in: Option<u64>,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -92,7 +89,6 @@ impl Snapshots {
                 is_freed,
                 is_presented: false,
                 is_spent: false,
-                ends_deletion_in: None,
                 sorted_covers,
             });
             self.0.len() - 1
@@ -203,16 +199,6 @@ impl Snapshot {
             && round >= other_round
             && self.includes(other)
             && ((round, blob) > (other_round, other_blob) || other.is_freed || !other.includes(self))
-    }
-
-    /// Whether those who start from it have no use for the other, whatever its round.
-    pub fn hides(&self, old: &Snapshot) -> bool {
-        self.replaces(old) || self.includes(old) && !old.includes(self)
-    }
-
-    /// Those who have joined after this epoch get nothing under it.
-    pub fn own_hiding_epoch(&self) -> u64 {
-        self.epoch().min(self.ends_deletion_in.unwrap_or(u64::MAX))
     }
 
     /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.

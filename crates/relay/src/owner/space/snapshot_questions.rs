@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use tessellate_storage::Store;
 use tessellate_wire::crypto::random_bytes;
@@ -16,7 +15,6 @@ use tessellate_wire::log::records_under;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, BoardKey, Features, GroupId, Map, Time, Topic};
 
-use super::deletions::Deletions;
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::{Access, Caller};
 use crate::owner::Shared;
@@ -36,9 +34,6 @@ const NOTICES: u64 = 2;
 /// Of a group's closed boards, each of which a confirmer must read.
 pub(super) const PROPOSALS_AT_ONCE: usize = 4;
 
-/// Of its boards with announced deletions. Renewals have covered most of those.
-const HELD_AT_ONCE: usize = 32;
-
 /// The boards for which a snapshot is being taken or confirmed. Each has one timer, which outlasts its cache entry.
 #[derive(Default)]
 pub struct SnapshotQuestions {
@@ -56,8 +51,6 @@ struct Question {
     repeat_at: Time,
     /// The session that was asked, until an answer is seen to be under way.
     asked: Option<u64>,
-    /// It was asked while users were [held](super::deletions). The answer to an earlier one need not end that.
-    is_for_held: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,9 +84,8 @@ pub struct SnapshotWatch {
 
 impl SnapshotQuestions {
     fn open(&mut self, board: BoardId, stage: Stage, asked: Option<u64>, now: Time, wait: Duration) {
-        let is_for_held =
-            self.close(board).is_some_and(|it| it.is_for_held) && matches!(stage, Stage::Asked(_));
-        self.open.insert(board, Question { stage, asked_at: now, repeat_at: now + wait, asked, is_for_held });
+        self.close(board);
+        self.open.insert(board, Question { stage, asked_at: now, repeat_at: now + wait, asked });
         self.timers.insert((now + wait, board));
     }
 
@@ -121,9 +113,6 @@ impl SnapshotQuestions {
         let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
         match self.open.get(&board).copied() {
             _ if !is_due => self.await_next_round(shared, board),
-            Some(Question { is_for_held: false, .. }) if left == 0 && holds_users(shared, board) => {
-                self.ask_open_boards(shared, board, None)
-            }
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, board),
             // A writer may have opened the board since, and not stay until the wait is over.
             Some(Question { stage: Stage::Proposed, asked: None, .. }) => {
@@ -146,26 +135,19 @@ impl SnapshotQuestions {
         if !is_any_member_here(shared, group) {
             return;
         }
-        for (key, row) in &some_rows(shared, Table::Proposed, group, PROPOSALS_AT_ONCE) {
+        let mut rows = Table::Proposed.scan_group(&shared.store, group, &group.0, PROPOSALS_AT_ONCE + 1);
+        if rows.len() > PROPOSALS_AT_ONCE {
+            // The first few may be ones that nobody here can confirm.
+            let from = BoardId { group, key: BoardKey(random_bytes(&mut shared.cx.rng)) }.to_bytes();
+            rows.splice(..0, Table::Proposed.scan_group(&shared.store, group, &from, PROPOSALS_AT_ONCE));
+        }
+        for (key, row) in rows.iter().take(PROPOSALS_AT_ONCE) {
             if shared.heavy_reads.are_spent_on(group.0) {
                 return;
             }
             match weigh_snapshots(shared, parse(row)).unconfirmed {
                 Some(_) => self.consider(shared, parse(row)),
                 None => shared.store.delete(key),
-            }
-        }
-    }
-
-    /// A user has joined, or a member has come who may be the writer that [held](super::deletions) users wait for.
-    pub fn consider_held(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        if !is_any_member_here(shared, group) {
-            return;
-        }
-        for (_, row) in &some_rows(shared, Table::Deletions, group, HELD_AT_ONCE) {
-            let (board, _): (BoardId, Deletions) = parse(row);
-            if !shared.heavy_reads.are_spent_on(group.0) && holds_users(shared, board) {
-                self.consider(shared, board);
             }
         }
     }
@@ -177,7 +159,11 @@ impl SnapshotQuestions {
             && is_any_member_here(shared, board.group)
             && !shared.heavy_reads.are_spent_on(board.group.0)
             && weigh_snapshots(shared, board).left == 0;
-        if is_due && let Some(session) = ask_with_proof(shared, board) {
+        if is_due
+            && let Some(session) = pick_a_writer(shared, board, None, |seat| seat != Seat::Waiting)
+            && let Some(proof) = shared.writers_record(board)
+        {
+            shared.audiences.links.reply(session, Pace::Soon, &ToDevice::SpaceWanted { board, proof });
             self.open(board, Stage::Asked(1), Some(session), shared.cx.now(), SNAPSHOT_WITHIN);
             return true;
         }
@@ -257,7 +243,6 @@ impl SnapshotQuestions {
             self.open(board, Stage::Proposed, asked, shared.cx.now(), wait);
         } else if asked.is_some() {
             self.open(board, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
-            self.open.entry(board).and_modify(|it| it.is_for_held = holds_users(shared, board));
         }
     }
 
@@ -278,7 +263,7 @@ impl SnapshotQuestions {
             ask_a_writer(shared, board, Some(&snapshot), |seat| seat != Seat::Waiting)
         });
         if left == 0 && !(asked.is_some() && stage == Some(Stage::Proposed)) {
-            asked = ask_without_waiting(shared, board, None).or(asked);
+            asked = ask_a_writer(shared, board, None, |seat| seat == Seat::Live).or(asked);
         }
         if asked.is_some() {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
@@ -296,26 +281,6 @@ impl SnapshotQuestions {
             self.open(board, Stage::Answered, None, shared.cx.now(), pause);
         }
     }
-}
-
-/// So many of a table's rows for the group's boards. The first few may be ones that nobody here can help with.
-fn some_rows(
-    shared: &mut Shared<impl Store>,
-    table: Table,
-    group: GroupId,
-    most: usize,
-) -> Vec<(Bytes, Bytes)> {
-    let mut rows = table.scan_group(&shared.store, group, &group.0, most + 1);
-    if rows.len() > most {
-        let from = BoardId { group, key: BoardKey(random_bytes(&mut shared.cx.rng)) }.to_bytes();
-        rows.splice(..0, table.scan_group(&shared.store, group, &from, most));
-    }
-    rows.truncate(most);
-    rows
-}
-
-fn holds_users(shared: &mut Shared<impl Store>, board: BoardId) -> bool {
-    shared.history(board).held_after().is_some()
 }
 
 /// What an objection calls for, if a writer that is here could begin a new round or one has.
@@ -345,8 +310,6 @@ fn weigh_objection(shared: &mut Shared<impl Store>, board: BoardId) -> Option<Ne
 fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     if let Some(need) = weigh_objection(shared, board) {
         return need;
-    } else if holds_users(shared, board) {
-        return Need { left: 0, unconfirmed: None };
     }
     let (least, rank) = (shared.cx.limits.snapshot_after_records, rank(shared, board));
     let weight = record_weight(shared, board);
@@ -451,27 +414,16 @@ fn listeners(shared: &Shared<impl Store>, board: BoardId) -> Vec<(Caller, Seat)>
     shared.audiences.listeners(&Topic::Board(board)).iter().copied().chain(closed).collect()
 }
 
-/// Asks a writer that has the board open. Any will do for a snapshot that a share, a guest or a full group waits for.
+/// Asks a writer that has the board open. Any will do to confirm a snapshot that a share or a full group waits for.
 fn ask_without_waiting(
     shared: &mut Shared<impl Store>,
     board: BoardId,
     unconfirmed: Option<&Snapshot>,
 ) -> Option<u64> {
     ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live).or_else(|| {
-        if unconfirmed.is_none() && holds_users(shared, board) {
-            return ask_with_proof(shared, board);
-        }
         let urgent = unconfirmed.filter(|it| it.notice.is_urgent || shared.is_over_quota(board.group))?;
         ask_a_writer(shared, board, Some(urgent), |seat| seat != Seat::Waiting)
     })
-}
-
-/// Asks a writer for a snapshot of a board that it may never have heard of.
-fn ask_with_proof(shared: &mut Shared<impl Store>, board: BoardId) -> Option<u64> {
-    let session = pick_a_writer(shared, board, None, |seat| seat != Seat::Waiting)?;
-    let proof = shared.writers_record(board)?;
-    shared.audiences.links.reply(session, Pace::Soon, &ToDevice::SpaceWanted { board, proof });
-    Some(session)
 }
 
 /// Returns the session that it has asked, if there was one to ask.
@@ -498,7 +450,6 @@ fn pick_a_writer(
     let fit = listeners(shared, board).into_iter().filter(|(_, seat)| is_fit(*seat));
     let mut callers: Vec<_> = fit.map(|(caller, _)| caller).collect();
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
-    callers.retain(|caller| !shared.history(board).is_held(caller.device));
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
         let may_second = shared.seconders(board, *author, snapshot.is_presented);
         callers.retain(|caller| may_second(caller.device));

@@ -9,7 +9,6 @@ use tessellate_wire::repair::TopicPage;
 use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
-use super::deletions::Deletions;
 use super::presented::{is_confirmed_among, is_presentation};
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
@@ -86,11 +85,7 @@ impl<S: Store> Shared<S> {
             confirmed.chain(listed.presented(&[]).iter().map(|one| one.endorsed_digest())).collect()
         });
         self.topics.entry(topic).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
-        // Few boards have that row, and the history of the others need not be read.
-        match self.deletions_of(board).is_empty() {
-            true => digests,
-            false => [&digests[..], &self.history(board).stopgaps].concat(),
-        }
+        digests
     }
 
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
@@ -110,10 +105,6 @@ impl<S: Store> Shared<S> {
                 } else {
                     self.is_dropped(board, blob)
                 };
-        }
-        let deletions = if snapshots.0.is_empty() { Deletions::default() } else { self.deletions_of(board) };
-        for place in (0..snapshots.0.len()).filter(|_| !deletions.is_empty()) {
-            snapshots.0[place].ends_deletion_in = deletions.first_ended_by(&snapshots.0[place], &snapshots);
         }
         snapshots
     }

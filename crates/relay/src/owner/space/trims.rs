@@ -137,8 +137,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     for proposal in proposals.filter(|proposal| is_spent(proposal) && !blobs.contains(proposal)) {
         shared.release_blob(board, proposal);
     }
-    let cuts: Vec<_> = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
-    shared.forget_deletions(board, &cuts);
+    let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
     let presented = unconfirmed.into_iter().filter(|old| old.is_presented).min_by_key(Snapshot::epoch);
     shared.retain(board, retention, Dropped { epoch, cuts, records, earlier, presented, blobs });
     shared.seek_endorsements(board, &mut applied);

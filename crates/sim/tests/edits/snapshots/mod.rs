@@ -2,7 +2,6 @@
 
 mod endorsements;
 mod freeing;
-mod links;
 mod loose_ends;
 mod merged_trims;
 mod presenting;

@@ -248,6 +248,13 @@ fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
     }
 }
 
+/// A known issue: the deletion is saved, and nobody is left to renew the snapshot.
+#[test]
+#[should_panic(expected = "the guest reads deleted text")]
+fn so_does_a_link_whose_deleter_has_gone_at_once() {
+    use_link_after_deletions(1, ms(150), false);
+}
+
 #[test]
 fn an_add_that_its_admins_leave_overtakes_gives_away_no_unread_deletion() {
     let mut world = world(14);

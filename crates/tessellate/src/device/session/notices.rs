@@ -41,13 +41,7 @@ impl Notices {
             Event::Throttled { refusal, .. } => {
                 let is_news = self.latest_refusal.replace(refusal.clone()).as_ref() != Some(refusal);
                 if is_news
-                    && matches!(
-                        refusal,
-                        Refusal::Quota(_)
-                            | Refusal::DiskFull
-                            | Refusal::Outdated { .. }
-                            | Refusal::AwaitsRenewal
-                    )
+                    && matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull | Refusal::Outdated { .. })
                 {
                     output::note(format!("waiting: {}", printable(&refusal.to_string())));
                 }
