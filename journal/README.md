@@ -391,6 +391,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A saved offline `board set` was called refused](bugs/saved-offline-set-is-called-refused.md)
 - [A saved offline `board set` was repeated over later values](bugs/saved-offline-set-overwrites-later-values.md)
 - [Three operators' blocks shut a user out](bugs/three-blocks-shut-a-user-out.md)
+- [After a fast clock was mended, a later offline `board set` lost](bugs/mended-clock-loses-later-set.md)
+- [Release 0.6 replaced a recovery key that a hidden group still needed](bugs/old-cli-replaces-key-past-hidden-group.md)
+- [A revocation by 0.6 succeeded while the thief kept a hidden group](bugs/old-revocation-succeeds-while-thief-stays.md)
 
 ### Boards, snapshots and syncing
 
@@ -541,6 +544,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An add during an upload skipped its renewal](bugs/upload-makes-add-skip-renewal.md)
 - [A refilled relay gave a guest deleted text after many shares](bugs/refilled-relay-forgets-merged-trims.md)
 - [A share skipped a board that only two relays held](bugs/share-skips-a-board-that-two-relays-hold.md)
+- [Guests saw an empty board after its author had drawn and left](bugs/draw-and-close-blanks-the-link.md)
+- [Snapshots for a link's guests filled the group](bugs/guests-fill-the-group.md)
+- [A full group with a waiting guest stayed full](bugs/held-guest-stops-confirmations.md)
+- [After an editor's fifth command, a link's guests waited](bugs/fifth-command-leaves-guests-waiting.md)
+- [A link's guest on 0.6 read nothing beside an editor that was online](bugs/old-guest-waits-beside-online-editor.md)
+- [A sleeping writer kept a link's guest waiting](bugs/sleeping-writer-keeps-guest-waiting.md)
+- [A waiting guest downloaded a removed attachment](bugs/held-guest-gets-removed-attachment.md)
 
 ### Removal, revocation and consensus
 
@@ -893,6 +903,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A private subdocument was copied into the outer document's group](bugs/private-subdocument-leaks-after-close.md)
 - [A subdocument never became synced after its provider was replaced](bugs/replaced-provider-hangs-whensynced.md)
 - [A closed client's provider hid that a subdocument's edits were unsaved](bugs/closed-provider-hides-stranded-edits.md)
+- [A preloaded document was called saved too soon, or never](bugs/borrowed-content-state.md)
 
 ### The whiteboard app
 

@@ -9,6 +9,7 @@ These model testers came after [the first seven](testers-of-0.7.md) and [the nex
 | The package and the app | 4e2fea6b | 5 |
 | The fixes in the package and the app | 902daf62 | 5, of which four were regressions |
 | The fixes in relays and versions | 0845a969 | 4, of which three were regressions |
+| The fixes for deleted content | After dcd11c52 | 7, all regressions |
 
 ## A record against the promises
 
@@ -56,6 +57,12 @@ One find [loses a version's file](bugs/newcomers-version-empties-a-late-one.md),
 
 Wrong snapshots, lying relays, S3, a map whose version goes back and over 16,384 claims were not tried.
 
+## The fixes for deleted content
+
+All seven finds came from [holding a link's guests](holding-a-links-guests.md#why-it-lost), which was then taken out. No tester has run the code after that. No guest's store had deleted text, by a search that does find the leak at 4e2fea6b, and no edit was lost.
+Most cases ran once: killed deleters, wiped relays, ten guests beside two constant writers, six boards of a space, four mixes with release 0.6, and adds with two relays paused.
+Adds to a full group, the room of snapshots that are kept for writers, partitions, subdocuments, Firefox and large boards were not tried.
+
 ## The tests that were changed
 
 Model testers that had not written the changes judged these, by reading.
@@ -74,18 +81,18 @@ Model testers that had not written the changes judged these, by reading.
 | `a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_released` | No. The simulator's check became stricter. | It is slightly looser, since it also turns off the older check for a wrong snapshot. |
 | `a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed` | No. | It is stricter. |
 | `a_value_that_crosses_a_restore_keeps_its_key`, `an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled` | No. | They play the same cases through helpers. |
+| `so_does_a_link_whose_deleter_has_gone_at_once` | Yes. It wants a clean reading with no writer online, which nobody can give. | Its successor accepted a wait without limit. That went with the holding of guests, and the old test is back. |
+| `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It has the same assertions, but is slightly looser, since nothing checks that the link has been signed. |
+| `waiting_changes_keep_their_ids_across_a_restart` | No. The behaviour changed on purpose. | Yes, for ids across a restart. The refusal of the old order has a test without a restart. |
 
 No tester judged the following. A model that had not written them read their changes at 235e5bf7, and ran none.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
 | `with_two_good_relays_and_an_empty_one` | **No.** It showed a real stall of 3.03 s, which was not fixed. | **No.** It allows 4 s in the worst of 24 runs, and 3 s in the median. The old limit stays only in a twin that is expected to fail. |
-| `a_device_drops_the_epochs_that_four_relays_hold` | Yes, since epochs of the last 90 days now stay. | **No.** Its check that they are not dropped too soon comes before the 91 days, when their age alone keeps them. It should come after. |
+| `a_device_drops_the_epochs_that_four_relays_hold` | Yes, since epochs of the last 90 days now stay. | It was not, since its check that they are not dropped too soon came before the 91 days, when their age alone keeps them. Since e09dc46b it comes after. |
 | `what_a_member_has_stored_at_another_relay_counts_against_the_quota`, changed again | The reserve for small edits was widened on purpose. | It pins both sides of the new end. But a small edit is now refused after 13,500 records, where 4,600 did it. The cases of 8 KiB are unchanged. |
 | The seeded runs of versions, whose new nodes now get the date | Yes, since nobody meant those clocks to be wrong. | Its checks are the same. The failure was a [lead](#leads) of its own, which no test now plays. |
-| `so_does_a_link_whose_deleter_has_gone_at_once`, replaced | Yes. No design lets that guest read without the deleted content. | The new test demands no leak, a stated reason, and a reading once the writer is back. It thus demands a wait that 0.6.0 did not have. |
-| `waiting_changes_keep_their_ids_across_a_restart` | Yes. It wanted a link to commit that a removal overtakes. | It has the same assertions, with the link last. |
-| `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It has the same assertions. |
 | `an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key` | Yes, since recent epochs now stay. | Yes. It wants the same after 91 days, and its twin without them has lost its mark. |
 | `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` | Yes. It counted another user's key packages. | It counts only the board's records, among which a second copy would be. So its mark came off without any fix. |
 | Three tests of the rule that gave an attachment up after 30 s, removed | They tested a rule that was undone. | Their successors demand both the denial of a mistyped id and the wait for a true one. The cases of a full quota and of three relays down are gone. |
