@@ -1,15 +1,30 @@
 # A newcomer's version took a file from a late one
 
-**Open.** **Found by** a model tester, on the real programs, six times of six.
+**Fixed but for one case.** **Found by** a model tester, on the real programs, six times of six.
 
 **How it showed.** Cy is paused while it saves a version. Ann removes a file and adds a newcomer, who saves a version too. Cy's version then showed the file, and nobody could get it.
-To repeat it, start with a board that has a version and an attachment. Stop Cy's `board save-version` with `SIGSTOP` after its sync, which was at 0.03 to 0.05 s of processor time. Ann removes the file and adds the newcomer, and a third writer confirms that snapshot. The newcomer saves a version, and Cy is resumed and exits with 0. `attachment get` then says "has been removed".
+
+To repeat it, start with a board that has a version and an attachment. Stop Cy's `board save-version` with `SIGSTOP` after its sync, which was at 0.03 to 0.05 s of processor time. Ann removes the file and adds the newcomer, and a third writer confirms that snapshot. The newcomer saves a version, and Cy is resumed and exits with 0. `attachment get` then said "has been removed".
 It did not show in three runs without the newcomer's version. Release 0.6.0 kept the file in two runs of two, but the pause may have missed the moment there.
 
-**Cause.** The newcomer had started from a snapshot that had forgotten the removal's tick. So both versions got the same tick, and the newcomer's note of the file's absence covered Cy's too.
+**Cause.** A snapshot forgets the note of a removal whose file it releases. That did harm in two places.
 
-**Tried.** [A patch](newcomers-version-empties-a-late-one.patch) adds one to a version's tick for each forgotten removal that no version has disowned. Going by the date was rejected, since a version of a stale board would then follow removals that it has missed.
-With it the ticks differ as they should, and the other 51 scripts of versions pass. But this one still fails, since no device audits, so nobody objects and the release stands. That is not traced. Cy may load the snapshot and so lack the removal's note when it meets the notice, which is the only time that it asks whether a held file is freed.
-The patch has not been run on the real programs. It would also leave the case in which Cy knew of another removal that the snapshot has forgotten.
+- The newcomer had started from the snapshot, and so lacked the removal's tick. Both versions got the same tick, and the newcomer's note of the file's absence covered Cy's too.
+- If Cy loads the snapshot, it lacks the note as well. Only a removed attachment counts as held, so Cy saw no held file among the notice's releases, owed no audit and never objected. This needs no second version. A trace in the simulator showed it, after a patch for the ticks alone had failed.
 
-**Test.** `so_it_does_although_a_newcomer_has_saved_a_version_since` is expected to fail.
+**Fix.** A version's tick grows by one for each spent blob that has no note of a removal and that no version has disowned. That never takes it past the tick of a removal made at the same time, since a board from release 0.6 may have thousands of such blobs. An audit takes a release for a removal when it asks what versions hold.
+
+**Tests.** `so_it_does_although_a_newcomer_has_saved_a_version_since`, `so_it_does_if_its_maker_loads_that_snapshot` and `forgotten_removals_take_no_version_past_a_removal_that_is_made_with_it`. The tester's script loses no file on the real programs now.
+
+**Cost.** A confirmed notice takes one more pass over the catalogue. By reading, a member who was away may audit and object needlessly if a file was removed, restored and removed again meanwhile, since no version disowns such a file. One that had read the first removal already did so.
+
+## What stays
+
+Cy may know of another removal since the last version, of a file that no version holds. Its tick then follows that removal's date. The snapshot forgets both notes, so the newcomer's tick is lower than Cy's, and its absence covers Cy's version.
+`so_it_does_if_its_maker_knew_of_another_removal_that_the_snapshot_has_forgotten` is expected to fail.
+
+| Option, none of them built | Verdict |
+|---|---|
+| The newcomer goes by the date | A version of a stale board would follow removals that it has missed. The blob of any large edit would bring that about, since it is spent without a note. |
+| The newcomer goes by the snapshot's date | A fold has no date. |
+| Every maker counts one tick for a removal that no version holds, and ignores its date | The most promising. The absence of such a file must then begin at the version, and the effect on release 0.6 needs checking. |

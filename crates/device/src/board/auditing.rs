@@ -106,11 +106,10 @@ impl Auditing {
         // Those that are caught up all get the notice at once.
         let spread_s = if content.is_caught_up { AUDITS_SPREAD.as_secs() } else { 0 };
         let due_s = context.calendar.best_guess() + spread_s * (256 + u64::from(context.stream.0[1])) / 256;
-        let catalogue = content.catalogue();
+        let held = content.catalogue().kept_among(notice.releases.iter().copied());
         self.reschedule(context, |schedule| {
             schedule.confirmed = Some(notice.blob);
-            let frees_held =
-                notice.releases.iter().any(|blob| !schedule.claimed.contains(blob) && catalogue.keeps(blob));
+            let frees_held = held.iter().any(|blob| !schedule.claimed.contains(blob));
             if content.skipped.distance_to(&notice.covers) == 0 && !frees_held {
                 schedule.owed = None;
             } else if schedule.signed != Some(notice.blob) {
@@ -255,7 +254,7 @@ impl Before {
         {
             Verdict::Wrong
         } else {
-            let mut held = Vec::from_iter(fold.released.iter().copied().filter(|blob| catalogue.keeps(blob)));
+            let mut held = catalogue.kept_among(fold.released.iter().copied());
             held.sort_unstable();
             Verdict::Right(held)
         }

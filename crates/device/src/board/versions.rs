@@ -30,8 +30,8 @@ impl<D: Document> Board<D> {
     pub fn copy(&self, epoch: u64, unix_s: u64) -> Option<BoardCopy> {
         let content = &self.full.as_ref()?.content;
         let catalogue = content.catalogue();
-        let tick = catalogue.next_tick(unix_s);
         let spent = content.replica.pending.all_spent();
+        let tick = catalogue.next_tick(unix_s, &spent);
         let mut holding = catalogue.holding_from(tick, &spent);
         let content = content.shown().encode_version();
         holding.merge(catalogue.marking(tick, &content, &spent));

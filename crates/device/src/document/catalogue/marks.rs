@@ -57,6 +57,15 @@ impl Catalogue {
         }
     }
 
+    /// How many spent blobs have no note of a removal, and have not been disowned.
+    pub(super) fn count_undated_removals(&self, spent: &Set<BlobId>) -> u64 {
+        let disowned = self.marks(DISOWNED);
+        let undated = spent.iter().filter(|blob| {
+            blob.version_epoch().is_none() && self.attachments.get(blob).is_none_or(|it| it.removed == 0)
+        });
+        undated.filter(|blob| !disowned.contains_key(&key_of(**blob))).count() as u64
+    }
+
     /// Those of real attachments.
     pub(super) fn notes(&self) -> impl Iterator<Item = (&BlobId, &Ticks)> {
         let is_real = |blob: &BlobId| [CLAIMED, DISOWNED].iter().all(|kind| tick_in(blob, *kind).is_none());

@@ -61,11 +61,17 @@ impl Catalogue {
 
     /// The tick for a new version. It follows only what its maker knows, so that it precedes the removals that that
     /// has missed. A catalogue without versions has forgotten its ticks, and starts again from the date.
-    pub fn next_tick(&self, unix_s: u64) -> u64 {
+    ///
+    /// A removal whose note a snapshot has forgotten counts for one tick, so that the version follows those that have
+    /// missed it.
+    pub fn next_tick(&self, unix_s: u64, spent: &Set<BlobId>) -> u64 {
         let all = self.notes().flat_map(|(_, it)| it.absences.values().chain([&it.added, &it.removed]));
         let ticks = all.copied().filter(|tick| ![IN_NO_VERSION, LASTING].contains(tick));
         let least = if self.versions.is_empty() { unix_s } else { 0 };
-        ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(least)
+        let next = ticks.fold(self.last_version_tick(), u64::max).saturating_add(1);
+        // However many there are, they must not take it past a removal that is made now.
+        let room = unix_s.saturating_add(REMOVAL_SPREADS_S).saturating_sub(next);
+        (next + self.count_undated_removals(spent).min(room)).max(least)
     }
 
     /// Says that the version with this tick holds the attachments that are on the board now, and no others.
@@ -111,6 +117,18 @@ impl Catalogue {
             }
         }
         self
+    }
+
+    /// Those of the released blobs that it keeps. A device that has loaded the snapshot which released an attachment
+    /// has no note of the removal, so the release stands for one.
+    pub fn kept_among(mut self, released: impl IntoIterator<Item = BlobId>) -> Vec<BlobId> {
+        let mut released = Vec::from_iter(released);
+        for blob in &released {
+            self.attachments.entry(*blob).and_modify(|ticks| ticks.removed = ticks.removed.max(1));
+        }
+        let catalogue = self.mended();
+        released.retain(|blob| catalogue.keeps(blob));
+        released
     }
 
     /// What a fold's catalogue must be told so that it keeps these spent blobs for the same versions as this one.
@@ -195,5 +213,12 @@ mod tests {
             Catalogue::of_version(BlobId::of(Hash([1; 32]), BlobId::version_stream(1)), earlier);
         catalogue.merge(catalogue.holding_from(11, &Set::from_iter([released])));
         assert!(catalogue.attachments.contains_key(&released) && !catalogue.mended().keeps(&released));
+    }
+
+    #[test]
+    fn forgotten_removals_take_no_version_past_a_removal_that_is_made_with_it() {
+        let spent = Set::from_iter((0..200).map(|number| BlobId::Long([number; 32])));
+        let (catalogue, blob) = (Catalogue::default(), BlobId::Long([255; 32]));
+        assert!(catalogue.next_tick(10, &spent) <= catalogue.removing(blob, 10).attachments[&blob].removed);
     }
 }

@@ -1,7 +1,8 @@
 //! What a version holds is settled when it is made, whatever a remover knew and whatever its clock said.
 
 use tessellate_device::Error;
-use tessellate_sim::ms;
+use tessellate_sim::{Dev, World, ms};
+use tessellate_wire::GroupId;
 
 use super::holding::{disclosures, scene};
 use super::named::erase_what_is_released;
@@ -148,25 +149,54 @@ fn a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_r
 }
 
 #[test]
-#[should_panic(expected = "the photo is erased")]
+fn so_it_does_if_its_maker_loads_that_snapshot() {
+    assert_late_version_outlasts_a_newcomer(|_, _, _| {}, |_, _, _| {});
+}
+
+#[test]
 fn so_it_does_although_a_newcomer_has_saved_a_version_since() {
+    assert_late_version_outlasts_a_newcomer(|_, _, _| {}, save_one);
+}
+
+#[test]
+#[should_panic(expected = "the photo is erased")]
+fn so_it_does_if_its_maker_knew_of_another_removal_that_the_snapshot_has_forgotten() {
+    let discard_a_draft = |world: &mut World, ann, group| {
+        let draft = add_attachment(world, ann, group, 500);
+        remove_attachment(world, ann, group, draft);
+    };
+    assert_late_version_outlasts_a_newcomer(discard_a_draft, save_one);
+}
+
+fn save_one(world: &mut World, maker: Dev, group: GroupId) {
+    save(world, maker, group).unwrap();
+}
+
+fn assert_late_version_outlasts_a_newcomer(
+    admin_before: fn(&mut World, Dev, GroupId),
+    newcomer: fn(&mut World, Dev, GroupId),
+) {
     let (mut world, [ann, _], group) = scene();
     let cy = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
     save(&mut world, ann, group).unwrap();
+    admin_before(&mut world, ann, group);
     let photo = add_attachment(&mut world, ann, group, 1_000);
     world.settle();
     sync(&mut world, cy, group);
     world.isolate(cy);
     world.expect_late_versions();
-    super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
+    let late = super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
     remove_attachment(&mut world, ann, group, photo);
     snapshot(&mut world, ann, group);
     let guest = crate::add_member(&mut world, ann, group, 3, tessellate_device::membership::Role::Editor);
-    save(&mut world, guest, group).unwrap();
+    newcomer(&mut world, guest, group);
     world.heal();
     world.run_for(ms(400_000));
     (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
     assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+    assert_eq!(read_attachment(&mut world, guest, group, photo), Err(Error::NoSuchAttachment));
+    restore(&mut world, cy, group, late);
+    assert_eq!(read_attachment(&mut world, cy, group, photo), Ok(1_000));
 }
 
 #[test]
