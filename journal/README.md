@@ -518,7 +518,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A version was dropped while its maker was away](bugs/version-dropped-after-a-week-away.md)
 - [A wrong clock hid automatic versions](bugs/wrong-clock-hides-automatic-versions.md)
 - [Two quick rounds let a relay erase a live attachment](bugs/two-quick-rounds-erase-an-attachment.md)
-- **Open:** [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
+- **Partly open:** [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
 
 ### Deleted content
 

@@ -10,6 +10,7 @@ These model testers came after [the first seven](testers-of-0.7.md) and [the nex
 | The fixes in the package and the app | 902daf62 | 5, of which four were regressions |
 | The fixes in relays and versions | 0845a969 | 4, of which three were regressions |
 | The fixes for deleted content | After dcd11c52 | 7, all regressions |
+| The fixes in devices and access | 52de22cf | 4, all with a regression |
 
 ## A record against the promises
 
@@ -47,7 +48,7 @@ A worker that fails to load, split bundles, restores by the command line, releas
 
 ## The fixes in relays and versions
 
-One find [loses a version's file](bugs/newcomers-version-empties-a-late-one.md), and is open. The regressions were [a repair without end](bugs/vouch-no-longer-ends-the-repair.md), [a wrong report](bugs/lost-object-not-counted-after-a-joint-reboot.md) and [a node that did not start](bugs/commented-pem-stops-the-node.md). The tester read their fixes, and ran none. These held:
+One find [loses a version's file](bugs/newcomers-version-empties-a-late-one.md), and has since been fixed but for one case. No tester has tried that fix. The regressions were [a repair without end](bugs/vouch-no-longer-ends-the-repair.md), [a wrong report](bugs/lost-object-not-counted-after-a-joint-reboot.md) and [a node that did not start](bugs/commented-pem-stops-the-node.md). The tester read their fixes, and ran none. These held:
 
 - The exact model played 217 teams and 15,914 commands, of which 1,279 were by 0.6.0. They had 467 objections, 335 tries for removed files, and 100 kills, wipes and rollbacks.
 - The earlier leak of a removed attachment did not show in six scenes.
@@ -62,6 +63,20 @@ Wrong snapshots, lying relays, S3, a map whose version goes back and over 16,384
 All seven finds came from [holding a link's guests](holding-a-links-guests.md#why-it-lost), which was then taken out. No tester has run the code after that. No guest's store had deleted text, by a search that does find the leak at 4e2fea6b, and no edit was lost.
 Most cases ran once: killed deleters, wiped relays, ten guests beside two constant writers, six boards of a space, four mixes with release 0.6, and adds with two relays paused.
 Adds to a full group, the room of snapshots that are kept for writers, partitions, subdocuments, Firefox and large boards were not tried.
+
+## The fixes in devices and access
+
+Hiding newer groups from release 0.6 [lost a group with its old recovery key](bugs/old-cli-replaces-key-past-hidden-group.md), and [let a revocation succeed in vain](bugs/old-revocation-succeeds-while-thief-stays.md). A clock's stored lead [lost a later value](bugs/mended-clock-loses-later-set.md). Both fixes were undone.
+The fourth find gave [a preloaded document wrong states](bugs/borrowed-content-state.md). The tester's script was not run on its fix. These held, most of them in one run each:
+
+- Sixteen new ids of attachments passed their check, and a made-up one failed at once. Five uploads of 30 MB were intact after three kills each.
+- Restores of all five relays got back 70 later epochs, versions and attachments, and only a true fork was reported.
+- The store in Node.js was sound in 96 runs with kills, shredding and 26 restores over its folder.
+- Eight groups were whole after backlogs that went to one lone relay after another.
+- Six chains of `--keep` and pardons brought back nobody who had been revoked by name, and two admins shared at once eight times of eight.
+- Beside a paste that did not fit, another member's 280 keystrokes never waited over 1 s.
+
+Claims, ranges, floods of joins, the Rust SDK of 0.6, browsers and load with a checker were not tried. So no record of requests under load has been checked on any code after 4e2fea6b, but for the exact model of the command line at 0845a969.
 
 ## The tests that were changed
 
@@ -85,16 +100,16 @@ Model testers that had not written the changes judged these, by reading.
 | `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It has the same assertions, but is slightly looser, since nothing checks that the link has been signed. |
 | `waiting_changes_keep_their_ids_across_a_restart` | No. The behaviour changed on purpose. | Yes, for ids across a restart. The refusal of the old order has a test without a restart. |
 
-No tester judged the following. A model that had not written them read their changes at 235e5bf7, and ran none.
+The model that wrote this page judged the following by reading, at 235e5bf7. It had not written them, and ran none. The last tester then read all but those of tokens and the tenfold overload, and came to the same verdicts.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| `with_two_good_relays_and_an_empty_one` | **No.** It showed a real stall of 3.03 s, which was not fixed. | **No.** It allows 4 s in the worst of 24 runs, and 3 s in the median. The old limit stays only in a twin that is expected to fail. |
+| `with_two_good_relays_and_an_empty_one` | **No.** It showed a real stall of 3.03 s, which was not fixed. | **No.** It allows 4 s in the worst of 24 runs, and 3 s in the median. The old limit stays only in a twin that is expected to fail, however many runs miss it. A bound on their number, which is 3 or 4 now and could be 11, would be tighter. |
 | `a_device_drops_the_epochs_that_four_relays_hold` | Yes, since epochs of the last 90 days now stay. | It was not, since its check that they are not dropped too soon came before the 91 days, when their age alone keeps them. Since e09dc46b it comes after. |
 | `what_a_member_has_stored_at_another_relay_counts_against_the_quota`, changed again | The reserve for small edits was widened on purpose. | It pins both sides of the new end. But a small edit is now refused after 13,500 records, where 4,600 did it. The cases of 8 KiB are unchanged. |
 | The seeded runs of versions, whose new nodes now get the date | Yes, since nobody meant those clocks to be wrong. | Its checks are the same. The failure was a [lead](#leads) of its own, which no test now plays. |
 | `an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key` | Yes, since recent epochs now stay. | Yes. It wants the same after 91 days, and its twin without them has lost its mark. |
-| `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` | Yes. It counted another user's key packages. | It counts only the board's records, among which a second copy would be. So its mark came off without any fix. |
+| `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` | Yes, if the extra record was another user's key packages, which neither reader checked. | It counts only the board's records, among which a second copy would be. So its mark came off without any fix. |
 | Three tests of the rule that gave an attachment up after 30 s, removed | They tested a rule that was undone. | Their successors demand both the denial of a mistyped id and the wait for a true one. The cases of a full quota and of three relays down are gone. |
 | `an_attachment_whose_author_is_away_is_waited_for_without_a_fuss` | No. | It is stricter, since no edit names the id. |
 | `a_reader_that_was_behind_is_not_synced_without_a_removed_writers_saved_edit` | Yes. It passed without the fix. | It is stricter, and a planted bug checks that. |
@@ -103,6 +118,7 @@ No tester judged the following. A model that had not written them read their cha
 | `an_edit_stays_unsaved_while_a_full_quota_keeps_out_the_copy_of_its_premise`, the search for a postponed edit, and the wait of newer rules | No. | They only gained cases and assertions. |
 | Four tests whose set-up moved into helpers, in `claims.rs`, `leaving.rs`, `joining.rs` and `outcomes.rs` | No. | They have the same assertions. |
 | The pinned bytes of the wire | No. | New variants made the updater draw 14 samples anew. It checks only that the old ones still decode, but the wire's types gained nothing except variants. |
+| `so_it_does_although_a_newcomer_has_saved_a_version_since`, read at 3a858300 by the first of those alone | No. It lost its mark. | It is stricter, since it also restores the version and reads the file. |
 
 ## Leads
 
@@ -125,3 +141,4 @@ None of these is a confirmed bug.
 - A new node that copies the notes of endorsements counts a relay that is itself uninformed.
 - In a simulated run, two of five relays had clocks that were 43 hours slow, and devices agreed on their date, so a new link code had expired. The date is the median of as few as three answers, while the guarantees assume only that most relays in reach are right.
 - `a_version_holds_the_attachments_of_its_time_until_it_is_deleted` once found all three attachments at every relay, where two should have been erased. That build only shifted its timing, and needless objections have been fixed since.
+- Under a quota of 4 MB, a member who pasted 8 MB and deleted it waited 7 to 315 s for its own saves, in six runs, and over 280 s in a seventh. At 4e2fea6b that took from 70 s to over 400 s.

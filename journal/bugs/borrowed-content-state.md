@@ -7,6 +7,6 @@ Or cache a document with another's edit that came live and is at all five relays
 
 **Cause.** Only the worker knew of such borrowed content, and `whenSaved()` asked the core. The worker judged that content only after a sync, which needs three relays.
 
-**Fix.** The device takes such content for its own work as soon as the app waits for it, or it has caught up without a majority.
+**Fix.** The device takes such content for its own work as soon as the app waits for it, or it has caught up without a majority. The tester's script was not run again.
 
 **Test.** The test of borrowed content in `web/tests/provider.test.ts` has the first case. None has the second.
