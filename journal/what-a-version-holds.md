@@ -42,6 +42,14 @@ A release is the only way to free the chunks, and every fold takes it as the ver
 Even then a snapshot could free the blob before the listing arrives. Uploading again cannot mend it, since the group is full. Each copy would have to announce its step and sync before it acts, which adds a sync to every version and is not built.
 `so_does_a_copy_that_runs_while_the_listing_is_on_its_way` shows the race.
 
+Three cheaper ways were weighed later, by reading only. Each could make that test pass and leave the bug.
+
+| Option | Why it is no fix |
+|---|---|
+| Ask relays whether the blob is whole before releasing it | The other copy can finish its upload while the release is on its way. |
+| Have only the copy that gives up announce its step | The same holds, unless the copy that lists looks for that announcement before it reports the version as saved. |
+| Upload an inherited draft under a new blob, and never release the old one | Every restart would begin the upload again, and the old chunks could keep the group full. |
+
 ## What else stays
 
 A snapshot can release a held file, if two writers of release 0.6 sign it or the version's maker is offline. [An audit](auditing-snapshots.md) then objects, and the new round takes the release back.

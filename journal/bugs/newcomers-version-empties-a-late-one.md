@@ -23,8 +23,22 @@ It did not show in three runs without the newcomer's version. Release 0.6.0 kept
 Cy may know of another removal since the last version, of a file that no version holds. Its tick then follows that removal's date. The snapshot forgets both notes, so the newcomer's tick is lower than Cy's, and its absence covers Cy's version.
 `so_it_does_if_its_maker_knew_of_another_removal_that_the_snapshot_has_forgotten` is expected to fail.
 
-| Option, none of them built | Verdict |
+It shows on the real programs too, if Ann adds and removes another file two seconds before she adds the first. Four of the five runs whose pause came at the right moment lost the file.
+
+| Option | Verdict |
 |---|---|
 | The newcomer goes by the date | A version of a stale board would follow removals that it has missed. The blob of any large edit would bring that about, since it is spent without a note. |
 | The newcomer goes by the snapshot's date | A fold has no date. |
-| Every maker counts one tick for a removal that no version holds, and ignores its date | The most promising. The absence of such a file must then begin at the version, and the effect on release 0.6 needs checking. |
+| Every maker counts one tick for a removal that no version holds | A late maker's own unsent removals would then take it level with the others. |
+| Each removal also raises one note that snapshots keep | Built and tested, but too late for the last run of CI. |
+
+[The patch](newcomers-version-empties-a-late-one.patch) keeps the latest removal's tick under an id that no blob has. A newcomer then takes the tick that it would have taken with all the notes. By estimate that adds 25 bytes to each removal, and once to a snapshot.
+
+With the patch, the expected failure passes. So do the 176 tests of `edits` that match `versions::`, `trimmed::`, `attachment` or `quota`, and `undo_seeds`. On the real programs the script with the second removal lost no file in six runs, and the first script none in five.
+Clippy, the other suites, the web's tests and runs beside release 0.6 were not tried with it.
+
+By reading, three things need care before it lands.
+
+- Release 0.6 does not write the note, so its removals still count for one tick each.
+- Two removals in the same second have the same tick. A late version that knows of only the first still loses the second's file to any version that knows of both. That needs no snapshot, and has no test yet.
+- The tick of a removal by a clock that runs far ahead would stay for good, whereas a board now forgets it with its last version.
