@@ -99,3 +99,19 @@ test('a subdocument stays synced when the first of two providers ends', async ()
   second.destroy();
   assert.ok(!page.isSynced);
 });
+
+test(
+  'a subdocument with a private board stays out of the group after its provider is destroyed',
+  { todo: 'a known issue' },
+  async () => {
+    const [doc, page] = [new Y.Doc(), new Y.Doc({ guid: 'page' })];
+    const [shared, own] = [await client.createBoard(), await client.createBoard()];
+    const outer = new TessellateProvider(client, shared, doc, { subdocs: true });
+    doc.getMap().set('page', page);
+    const inner = new TessellateProvider(client, own, page);
+    await inner.whenSaved();
+    inner.destroy();
+    page.getText().insert(0, 'private');
+    assert.ok(!outer.providerOf(page), 'the group’s provider has taken it over');
+  },
+);
