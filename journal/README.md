@@ -221,6 +221,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The testers of 0.7](testers-of-0.7.md)
 - [The later testers of 0.7](later-testers-of-0.7.md)
 - [What the fixes of 0.7 cost](what-the-fixes-of-0.7-cost.md)
+- [The cases of 0.6, played on 0.7](cases-of-0.6-on-0.7.md)
 - [The last testers of 0.7](last-testers-of-0.7.md)
 
 ## Trials with their code

@@ -137,11 +137,11 @@ We then tried the same rule with smaller bounds, over the test's eight seeds.
 | **6 s** | 184 to 242 s |
 | 24 s | 170 to 222 s |
 
-Six seconds give most of the gain, and are what a device already allows a relay that calls itself congested. So that is now the rule. The backlog itself takes about 100 s on those lines.
+Six seconds give most of the gain, and are what a device already allows a relay that calls itself congested. The backlog itself takes about 100 s on those lines.
 
-**Cost.** After an answer that took over 2 s while no relay served it promptly, a device gives up a connection and dials up to 6 s later, until it is served promptly again. Neither fifteen times nor real processes have been run with it.
+We merged [that](full-lines-stay-full-patience.patch), and undid it when a change of timing took one seed to 250.5 s, over the test's limit. It only eases the bug, and can delay a failover by 6 s. Neither fifteen times nor real processes were run with it.
 
-**Test.** `a_tenfold_overload_clears_as_quickly_for_its_size`.
+**Test.** `a_tenfold_overload_clears_as_quickly_for_its_size` is expected to fail.
 
 ## Two slow peers make a healthy node call itself congested
 

@@ -11,7 +11,7 @@ Waits are measured in steps of 0.2 s. The real runs had hundreds to thousands of
 | A cut to one relay | 2.2 to 3.4 s | `when_the_one_relay_in_reach_is_on_another_continent`, expected to fail |
 | A new, empty node is starved | It catches up with 30 s of typing within 4 s, and editors wait 0.4 s. | `a_starved_relay_with_an_empty_disk_catches_up_under_load` |
 | A majority needs starved nodes | [Its own entry](starved-node-saves-slowly.md) | |
-| Every relay's network is full | A tenfold overload of 10 s took 346 s, and now takes under 250 s. [Real processes now recover.](full-lines-stay-full.md) | `a_tenfold_overload_clears_as_quickly_for_its_size` |
+| Every relay's network is full | A tenfold overload of 10 s takes 346 s. [Real processes now recover.](full-lines-stay-full.md) | `a_tenfold_overload_clears_as_quickly_for_its_size`, expected to fail |
 | The committer is on 64 kbit/s, adding 60 users | Another admin's removal commits within 1.7 s, in 8 runs. | `a_removal_does_not_wait_for_a_committer_on_a_narrow_line` |
 | A narrow line beside a liar | All 1,365 such seeds from 7,832,000 to 7,852,000 pass. The slowest rests after 41.5 s. | The seeds |
 

@@ -19,9 +19,6 @@ impl Link {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
             (session.asked_at, session.suspected_at) = (None, None);
         }
-        if let Some(since) = self.connection(id).and_then(|connection| connection.silent_since()) {
-            self.backoff.note_answer(now - since);
-        }
         if let Some(connection) = self.connection(id) {
             (connection.heard_at, connection.stage) = (now, connection.stage.max(Stage::Reached));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_wire::{Rng, Time};
 
-use super::timers::{GIVE_UP_AFTER, LONGEST_BACKOFF, LONGEST_QUEUE, STEP_WITHIN};
+use super::timers::{GIVE_UP_AFTER, LONGEST_BACKOFF};
 use crate::agenda::jittered;
 
 /// The pause is this part of the time that the trouble has lasted, so it adds no more than that to an outage.
@@ -18,27 +18,12 @@ pub(super) struct Backoff {
     first_at: Option<Time>,
     last_at: Time,
     pause: Duration,
-    /// The longest that an answer has taken since the trouble began.
-    slowest: Duration,
 }
 
 impl Backoff {
     pub fn note_dial(&mut self, now: Time, rng: &mut Rng) {
         let lasted = (now - *self.first_at.get_or_insert(now)).saturating_sub(GIVE_UP_AFTER);
-        (self.last_at, self.pause) =
-            (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF) + self.queue(), rng));
-    }
-
-    pub fn note_answer(&mut self, took: Duration) {
-        if self.first_at.is_some() {
-            self.slowest = self.slowest.max(took);
-        }
-    }
-
-    /// How much longer the next answer may take. A late one shows a queue, which an outage does not have, and in which a
-    /// new connection would only wait behind the old.
-    pub fn queue(&self) -> Duration {
-        (3 * self.slowest.saturating_sub(2 * STEP_WITHIN)).min(LONGEST_QUEUE)
+        (self.last_at, self.pause) = (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF), rng));
     }
 
     pub fn has_begun(&self) -> bool {

@@ -322,13 +322,12 @@ impl Link {
 
     fn usual_expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
         let since = connection.silent_since()?;
-        let usual = match self.overdue_at(now).filter(|_| self.is_session(connection.id)) {
+        Some(match self.overdue_at(now).filter(|_| self.is_session(connection.id)) {
             // Behind a queue it is more likely slow than dead, and a new one would wait in the same queue.
             Some(overdue_at) => overdue_at + GIVE_UP_AFTER + QUEUES_BORNE * connection.queue(),
             // A driver may not see the steps of a handshake, and the link may be very slow.
             None => since + GIVE_UP_AFTER * if self.relays.has_missed(connection.node.relay) { 2 } else { 1 },
-        };
-        Some(usual + self.backoff.queue())
+        })
     }
 
     fn review(&mut self, now: Time, rng: &mut Rng) {

@@ -21,8 +21,6 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 pub const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// After a dial, however long no relay has answered promptly: a device in use may dial any relay again.
 pub const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
-/// On top of that and of `GIVE_UP_AFTER`, however late answers have been: the device dials, or gives a connection up.
-pub const LONGEST_QUEUE: Duration = Duration::from_secs(6);
 /// After a move, or while bulk is in transit: the device may look for a nearer relay or gateway.
 pub const CALM_AFTER: Duration = Duration::from_secs(3);
 /// After a failover: being stuck counts against the new relay, which had a crowd to take in. Also the length of a
