@@ -520,6 +520,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A wrong clock hid automatic versions](bugs/wrong-clock-hides-automatic-versions.md)
 - [Two quick rounds let a relay erase a live attachment](bugs/two-quick-rounds-erase-an-attachment.md)
 - **Partly open:** [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
+- **Open:** [A version between two removals of one second loses a file](bugs/two-removals-in-a-second.md)
 
 ### Deleted content
 

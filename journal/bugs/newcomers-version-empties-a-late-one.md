@@ -1,6 +1,6 @@
 # A newcomer's version took a file from a late one
 
-**Fixed but for one case.** **Found by** a model tester, on the real programs, six times of six.
+**Partly fixed.** **Found by** a model tester, on the real programs, six times of six.
 
 **How it showed.** Cy is paused while it saves a version. Ann removes a file and adds a newcomer, who saves a version too. Cy's version then showed the file, and nobody could get it.
 
@@ -40,5 +40,12 @@ Clippy, the other suites, the web's tests and runs beside release 0.6 were not t
 By reading, three things need care before it lands.
 
 - Release 0.6 does not write the note, so its removals still count for one tick each.
-- Two removals in the same second have the same tick. A late version that knows of only the first still loses the second's file to any version that knows of both. That needs no snapshot, and has no test yet.
+- Two removals in the same second have the same tick. A late version that knows of only the first still loses the second's file to any version that knows of both. That needs no snapshot, and [a tester has shown it](two-removals-in-a-second.md).
 - The tick of a removal by a clock that runs far ahead would stay for good, whereas a board now forgets it with its last version.
+
+A later model tester found two more ways on the real programs, with no second file. Neither was tried with the patch.
+
+| During Cy's pause | Lost | Cause, by reading | Idea |
+|---|---|---|---|
+| Ann deletes the newer of two versions. | 4 of 5 | `last_version_tick` counts only living versions, so the newcomer takes Cy's tick. | Keep the last tick of spent versions. |
+| After the removal, Ann saves a version and deletes it. | 4 of 4 | Its mark stays, so `count_undated_removals` skips the file, and `notes()` ignores the mark's tick. | Let `next_tick` follow the marks' ticks. |
