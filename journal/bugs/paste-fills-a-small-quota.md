@@ -47,4 +47,6 @@ A model tester of 4e2fea6b found every keystroke refused for two to four minutes
 
 `keystrokes_are_saved_while_a_full_groups_snapshots_await_their_trim` and the test after it show them.
 
-**Not traced.** `so_does_one_under_a_small_quota` failed once in a build that only shifted its timing. The paste and the edit behind it were not saved five minutes after the paste was undone.
+**Still open.** After a change of timing, `so_does_one_under_a_small_quota` failed under its smallest quota, 100 kB, in a group that was founded alone. The paste and the edit behind it were not saved five minutes after the paste was undone.
+In the trace, the other member's keystroke brings a snapshot of about 280 kB, which we take to hold the paste's first fragments. The author's backlog of 801 bytes is then refused every time. It seems to have no room for freeing left, and is barred from the reserve. Its passes also begin with fragments that already have receipts.
+No fix has been tried. That one case is now `a_paste_of_ten_times_a_tiny_quota_can_be_undone_in_a_group_that_was_founded_alone`, which is expected to fail. The script's other cases are unchanged, and no second reader has checked the split.
