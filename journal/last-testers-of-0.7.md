@@ -11,6 +11,7 @@ These model testers came after [the first seven](testers-of-0.7.md) and [the nex
 | The fixes in relays and versions | 0845a969 | 4, of which three were regressions |
 | The fixes for deleted content | After dcd11c52 | 7, all regressions |
 | The fixes in devices and access | 52de22cf | 4, all with a regression |
+| The last fixes, and what was undone | 3a858300 | 2, and no regression |
 
 ## A record against the promises
 
@@ -76,7 +77,14 @@ The fourth find gave [a preloaded document wrong states](bugs/borrowed-content-s
 - Six chains of `--keep` and pardons brought back nobody who had been revoked by name, and two admins shared at once eight times of eight.
 - Beside a paste that did not fit, another member's 280 keystrokes never waited over 1 s.
 
-Claims, ranges, floods of joins, the Rust SDK of 0.6, browsers and load with a checker were not tried. So no record of requests under load has been checked on any code after 4e2fea6b, but for the exact model of the command line at 0845a969.
+Claims, ranges, floods of joins, the Rust SDK of 0.6, browsers and load with a checker were not tried.
+
+## The last fixes
+
+Both finds are older ways in which a late version loses a file: [a deleted version](bugs/newcomers-version-empties-a-late-one.md#what-stays), and [two removals in a second](bugs/two-removals-in-a-second.md). The earlier testers' scripts for the mended and undone fixes passed, but for two that need the package or the app, which were not run.
+
+Three recorded runs had 2,234 commands, 4,806 edits of the package and 60 faults, and lost nothing that was confirmed. One team went unchecked after a probable fault of the harness.
+A reopened provider was synced three times without edits that were at most 0.84 s old. The manual allows that unless the device had reconnected, which the record does not say. The load through the SDK was not run again.
 
 ## The tests that were changed
 
