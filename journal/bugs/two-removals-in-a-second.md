@@ -8,3 +8,5 @@ It does not show if the removals are 3 s apart, or if Ann saves no version.
 **Cause, by reading.** Both removals get the same tick, and Cy's version the next. Ann's version opens the second file's absence at the removals' tick, which covers Cy's.
 
 **Fix.** None has been tried. [Other ways to the same loss](newcomers-version-empties-a-late-one.md#what-stays) have the same root: one number cannot say which removals a version knew of.
+
+**Test.** `a_late_version_between_two_removals_of_one_second_keeps_the_second_file` is expected to fail. `one_between_removals_that_are_seconds_apart_does` is its control.

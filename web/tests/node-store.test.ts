@@ -325,7 +325,8 @@ test('a later manifest costs no log that follows an empty one', async () => {
   assert.deepEqual(await output(WITH_STORE + script), ['0', '1', '1']);
 });
 
-test('a store goes on, and opens again, on a disk that has no room for its compactions', async (context) => {
+// It mounts that disk in namespaces of its own, which the system must allow.
+test('a store goes on, and opens again, on a disk that has no room for its compactions', async () => {
   const onSmallDisk = (...command: string[]) =>
     run(
       'unshare',
@@ -339,7 +340,6 @@ test('a store goes on, and opens again, on a disk that has no room for its compa
       ],
       root,
     );
-  if (!(await onSmallDisk('true').catch(() => false))) return context.skip('it cannot mount a small disk');
   const script = `
     import { randomBytes } from 'node:crypto';
     import { statfsSync, writeFileSync } from 'node:fs';

@@ -216,3 +216,36 @@ fn a_second_restore_undoes_a_removal_that_has_raced_the_first() {
     let guest = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Viewer);
     assert_eq!(read_attachment(&mut world, guest, group, photo), Ok(1_000));
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the photo is erased")]
+fn a_late_version_between_two_removals_of_one_second_keeps_the_second_file() {
+    // Some of these put both removals in one second.
+    [0, 250, 500, 750].into_iter().for_each(|phase| save_between_removals(phase, 0));
+}
+
+#[test]
+fn one_between_removals_that_are_seconds_apart_does() {
+    save_between_removals(0, 3_000);
+}
+
+fn save_between_removals(phase_ms: u64, gap_ms: u64) {
+    let (mut world, [ann, bob], group) = scene();
+    save(&mut world, ann, group).unwrap();
+    let [draft, photo] = [500, 1_000].map(|bytes| add_attachment(&mut world, ann, group, bytes));
+    world.settle();
+    sync(&mut world, bob, group);
+    world.run_for(ms(phase_ms));
+    world.act(ann, |core| core.remove_attachment(group.first_board(), draft)).unwrap();
+    world.run_for(ms(250 + gap_ms));
+    world.isolate(bob);
+    world.act(ann, |core| core.remove_attachment(group.first_board(), photo)).unwrap();
+    world.expect_late_versions();
+    super::answer(&mut world, bob, |core| core.save_version(group.into(), "late")).unwrap();
+    save(&mut world, ann, group).unwrap();
+    world.heal();
+    world.run_for(ms(400_000));
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}
