@@ -1,6 +1,6 @@
 # A private subdocument was copied into the outer document's group
 
-**Partly open. Found by** a model tester, on the real programs, three times of three. It came with [a fix](second-provider-loses-subdocuments.md) in f824e1a2, and no release had it.
+**Found by** a model tester, on the real programs, three times of three. It came with [a fix](second-provider-loses-subdocuments.md) in f824e1a2, and no release had it.
 
 **How it showed.** Give a document a provider with `subdocs: true`, and one of its subdocuments its own provider for a private group, on a second client. Close that client or sign it out, and type in the subdocument. Every member of the outer group then reads all of it.
 With one client it took no edit: close it, open it again, and let a new outer provider sync before the subdocument gets its own again.
@@ -9,7 +9,9 @@ With one client it took no edit: close it, open it again, and let a new outer pr
 
 **Fix.** A provider that the app has made keeps its subdocument until it is destroyed.
 
-**Still open.** If the app destroys that provider and then edits the subdocument, it leaks in the same way. The tester saw that once at 4e2fea6b and once at 902daf62, and by reading the code still does it. No test shows it, and release 0.6.0 was not tried.
-The tester suggests that a subdocument which has ever had the app's own provider is never taken over, and that its edits count as refused while it has none.
+It leaked in the same way if the app destroyed that provider and then edited the subdocument, as the tester saw twice.
+So an outer provider now never takes over a subdocument that the app has given a provider for another group, nor any inside it. It remembers the `guid`, since unloading, moving and Undo each make a new document. Edits that such a subdocument gets while it has no provider are `refused`, with an `error`, until it has one again.
 
-**Test.** `a subdocument with a private board stays out of the group after its client has closed`.
+**Cost.** An outer provider that is made while such a subdocument has content and no provider says `refused` too, since it cannot tell whether that content was saved.
+
+**Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and the last three in `web/tests/subdocuments-node.test.ts`.

@@ -9,6 +9,8 @@
 **Fix.** In the restore's own transaction the app drops every entry that the restore has copied, and removes what the version only hid. It also keeps its notes of copies, which restores used to roll back.
 
 A restore by the command line knows nothing of these records, and copies them. Its copies are known by their client id, so the app lets such an entry hide no shape that an Undo has brought back, and its deleter ignores it.
-Playing up to four such restores beside a deleter that is online showed a second loss: the restore deleted the note that ties the deleter's Undo to its replaced entry. The deleter now writes that note again. A restore by release 0.6 has an ordinary client id, and can still erase the shape.
+Playing up to four such restores beside a deleter that is online showed a second loss: the restore deleted the note that ties the deleter's Undo to its replaced entry. The deleter now writes that note again.
 
-**Tests.** `a restore and the way back leave an Undo alone, made meanwhile or afterwards`, and `nor does a restore by another program hide what an Undo has brought back`.
+A restore by release 0.6 has an ordinary client id, and still erased the shape. So each entry now names the client that wrote it, and one under any other id is a copy. Yjs can give a page a new id at any time, so a Redo names its own. That costs about ten bytes for each deletion, and older apps ignore it.
+
+**Tests.** `a restore and the way back leave an Undo alone, made meanwhile or afterwards`, `nor does a restore by another program hide what an Undo has brought back`, and the two after that.

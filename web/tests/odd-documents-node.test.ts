@@ -1,9 +1,10 @@
-// Documents that differ from their own updates.
+// Documents that differ from their own updates, or whose id could lose to a restore's.
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 
 import { TessellateProvider } from 'tessellate-sync';
+import { Awareness } from 'y-protocols/awareness';
 import * as Y from 'yjs';
 
 import { startLoneClient } from './support/lone-client.js';
@@ -11,20 +12,67 @@ import { startLoneClient } from './support/lone-client.js';
 const { client, stop } = await startLoneClient();
 after(stop);
 
-test(
-  'a root whose name has half an emoji looks the same to its author',
-  { todo: 'a known issue' },
-  async () => {
-    const [provider, copy] = [
-      new TessellateProvider(client, await client.createBoard(), new Y.Doc()),
-      new Y.Doc(),
-    ];
-    provider.doc.getMap('😀'.slice(1)).set('key', 'value');
+const HALF = '😀'.slice(1);
+
+const whenSynced = (provider: TessellateProvider) =>
+  new Promise((resolve) => provider.once('synced', resolve));
+
+test('a root whose name has half an emoji looks the same to its author', async () => {
+  for (const isEarly of [false, true]) {
+    const [board, doc, copy] = [await client.createBoard(), new Y.Doc(), new Y.Doc()];
+    if (isEarly) doc.getMap(HALF).set('early', 1);
+    const provider = new TessellateProvider(client, board, doc);
+    doc.getMap(HALF).set('key', 'value');
     await provider.whenSaved();
     Y.applyUpdate(copy, await provider.board.export());
-    assert.deepEqual([...copy.share.keys()], [...provider.doc.share.keys()]);
-  },
-);
+    assert.deepEqual([...copy.share.keys()], [...doc.share.keys()]);
+
+    for (const isCached of [false, true]) {
+      const next = new Y.Doc();
+      if (isCached) Y.applyUpdate(next, Y.encodeStateAsUpdate(doc));
+      const root = next.getMap(HALF);
+      const reopened = new TessellateProvider(client, board, next);
+      await whenSynced(reopened);
+      assert.deepEqual(root.toJSON(), doc.getMap(HALF).toJSON());
+      root.set('key', isCached);
+      await reopened.whenSaved();
+      assert.equal(doc.getMap(HALF).get('key'), isCached);
+    }
+  }
+});
+
+const withLowId = () => Object.assign(new Y.Doc(), { clientID: 2 });
+
+test('a value outlasts a restore that it crosses, whichever id Yjs has drawn', async () => {
+  const board = await client.createBoard();
+  const [ann, bob] = [new Y.Doc(), withLowId()].map((doc) => new TessellateProvider(client, board, doc));
+  assert.ok(ann && bob);
+  ann.doc.getMap().set('key', 'old');
+  await ann.whenSaved();
+  const version = await ann.board.saveVersion('Old');
+  ann.doc.getMap().set('key', 'kept');
+  await ann.whenSaved();
+  bob.disconnect();
+  assert.equal(bob.doc.getMap().get('key'), 'kept');
+  bob.doc.getMap().set('key', 'late');
+  await ann.restoreVersion(version);
+  bob.connect();
+  await Promise.all([ann.whenSaved(), bob.whenSaved()]);
+  assert.deepEqual([ann.doc.getMap().get('key'), bob.doc.getMap().get('key')], ['late', 'late']);
+});
+
+test('the awareness and the earlier edits of a document follow it to a new id', async () => {
+  const [board, doc, copy] = [await client.createBoard(), withLowId(), new Y.Doc()];
+  const awareness = new Awareness(doc);
+  awareness.setLocalState({ name: 'Bob' });
+  doc.getText().insert(0, `a${HALF}`);
+  await new TessellateProvider(client, board, doc, { awareness }).whenSaved();
+  const states = [...awareness.getStates()];
+  awareness.destroy();
+  assert.deepEqual(states, [[doc.clientID, { name: 'Bob' }]]);
+  Y.applyUpdate(copy, await client.board(board).export());
+  assert.equal(doc.getText().toJSON(), copy.getText().toJSON());
+});
 
 test(
   'a copy of a document with a value that was altered in place is saved',

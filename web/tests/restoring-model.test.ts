@@ -173,16 +173,35 @@ test('nor does a restore by another program hide what an Undo has brought back',
   }
 });
 
-test('nor does a restore by release 0.6', { todo: 'a known issue' }, async () => {
-  const { all, ada, bo, shows } = await withVersions();
+test('nor does a restore by release 0.6', async () => {
+  for (const hasLeft of [false, true]) {
+    const { all, ada, bo, shows } = await withVersions();
+    bo.delete();
+    meet(all);
+    // What its restore and the way back do, under an ordinary client id.
+    const entries = ada.doc.getArray('deletions');
+    entries.push(entries.toArray());
+    entries.delete(0);
+    bo.undo();
+    if (hasLeft) {
+      ada.hear(bo);
+      ada.store.eraseDeletedBy([bo.store.name]);
+    }
+    shows(FIRST);
+  }
+});
+
+test('a deletion that is redone under a new client id does not pass for a restore’s copy', async () => {
+  const { bo, shows } = await withVersions();
   bo.delete();
-  meet(all);
-  // What its restore and the way back do, under an ordinary client id.
-  const entries = ada.doc.getArray('deletions');
-  entries.push(entries.toArray());
-  entries.delete(0);
-  bo.undo();
-  shows(FIRST);
+  for (let round = 0; round < 2; round++) {
+    bo.undo();
+    shows(FIRST);
+    bo.doc.clientID++;
+    bo.redo();
+    shows(undefined);
+    assertGone(bo, 'one');
+  }
 });
 
 test('another program’s restore keeps a shape deleted that was so in the version', async () => {

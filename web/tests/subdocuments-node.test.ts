@@ -100,18 +100,61 @@ test('a subdocument stays synced when the first of two providers ends', async ()
   assert.ok(!page.isSynced);
 });
 
-test(
-  'a subdocument with a private board stays out of the group after its provider is destroyed',
-  { todo: 'a known issue' },
-  async () => {
-    const [doc, page] = [new Y.Doc(), new Y.Doc({ guid: 'page' })];
-    const [shared, own] = [await client.createBoard(), await client.createBoard()];
-    const outer = new TessellateProvider(client, shared, doc, { subdocs: true });
-    doc.getMap().set('page', page);
-    const inner = new TessellateProvider(client, own, page);
-    await inner.whenSaved();
-    inner.destroy();
-    page.getText().insert(0, 'private');
-    assert.ok(!outer.providerOf(page), 'the group’s provider has taken it over');
-  },
-);
+/** The page's own provider has saved it, and is gone. */
+async function withPageOn(choose: (shared: string) => Promise<string> | string) {
+  const [doc, page, note] = [new Y.Doc(), new Y.Doc({ guid: 'page' }), new Y.Doc({ guid: 'note' })];
+  const shared = await client.createBoard();
+  const [own, errors] = [await choose(shared), [] as Error[]];
+  const outer = new TessellateProvider(client, shared, doc, { subdocs: true });
+  outer.on('error', (error) => errors.push(error));
+  doc.getMap().set('page', page);
+  const inner = new TessellateProvider(client, own, page, { subdocs: true });
+  page.getMap('notes').set('note', note);
+  await inner.whenSaved();
+  inner.destroy();
+  await outer.whenSaved();
+  return { doc, page, note, outer, own, errors };
+}
+
+async function wordsOn(board: string): Promise<string> {
+  const copy = new Y.Doc();
+  Y.applyUpdate(copy, await client.board(board).export());
+  return copy.getText().toJSON();
+}
+
+test('a subdocument with a private board stays out of the group after its provider is destroyed', async () => {
+  for (const isInner of [false, true]) {
+    const { page, note, outer, own, errors } = await withPageOn(() => client.createBoard());
+    const edited = isInner ? note : page;
+    edited.getText().insert(0, 'private');
+    assert.ok(!outer.providerOf(edited), 'the group’s provider has taken it over');
+    await assert.rejects(outer.whenSaved(), { code: 'refused-work' });
+    assert.match(String(errors), /has edits and no provider/);
+
+    await new TessellateProvider(client, own, page, { subdocs: true }).whenSaved();
+    await outer.whenSaved();
+    assert.equal(await wordsOn(isInner ? `${own}/note` : own), 'private');
+  }
+});
+
+test('so it does under a new outer provider, and once it has been unloaded', async () => {
+  const { doc, page, outer } = await withPageOn(() => client.createBoard());
+  outer.destroy();
+  const next = new TessellateProvider(client, outer.board.id, doc, { subdocs: true });
+  assert.ok(!next.providerOf(page));
+  page.destroy();
+  await next.whenSaved();
+  const again = doc.getMap().get('page') as Y.Doc;
+  again.load();
+  again.getText().insert(0, 'private');
+  assert.ok(!next.providerOf(again));
+  assert.equal(next.saveState, 'refused');
+  next.destroy();
+});
+
+test('one whose own provider was for the same group is taken over', async () => {
+  const { page, outer, own } = await withPageOn((shared) => `${shared}/page`);
+  page.getText().insert(0, 'shared');
+  await outer.whenSaved();
+  assert.equal(await wordsOn(own), 'shared');
+});

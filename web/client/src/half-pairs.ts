@@ -16,7 +16,7 @@ export class HalfPairs {
    */
   adopt(update: Uint8Array, start = 0, origin: unknown = null): boolean {
     const { store, clientID } = this.doc;
-    if (start >= Y.getState(store, clientID) || !hasReplacement(update)) return false;
+    if ((start > 0 && start >= Y.getState(store, clientID)) || !hasReplacement(update)) return false;
     let count = 0;
     const mendText = (text: string) => text.replace(HALF_PAIRS, () => (count++, '\ufffd'));
     /** An object is the app's, so it is copied if it has to change. */
@@ -30,7 +30,9 @@ export class HalfPairs {
       return count > before ? copy : value;
     };
     const [structs, pairs] = [store.clients.get(clientID) ?? [], [] as [Y.ID, Y.ID, string][]];
-    const sent = structs.slice(Y.findIndexSS(structs, start));
+    // The document's first edits may be under an id that it has since given up.
+    const sent =
+      start > 0 ? structs.slice(Y.findIndexSS(structs, start)) : [...store.clients.values()].flat();
     for (const struct of sent) {
       if (!(struct instanceof Y.Item) || struct.deleted) continue;
       const { content } = struct;

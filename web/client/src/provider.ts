@@ -5,13 +5,20 @@ import * as Y from 'yjs';
 import { check } from './arguments.js';
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
+import { giveOwnClientId } from './client-ids.js';
 import { Courier } from './courier.js';
 import { TessellateError, errorOf } from './errors.js';
+import { mendRootNames } from './half-keys.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { StrandedSubdocuments, type Subdocuments, giveOwnClientId, watchersOf } from './subdocuments.js';
-import { DelegatedSubdocuments, SyncedSubdocuments, noteSynced } from './synced-subdocuments.js';
+import { StrandedSubdocuments, type Subdocuments, watchersOf } from './subdocuments.js';
+import {
+  DelegatedSubdocuments,
+  SyncedSubdocuments,
+  noteChosenBoard,
+  noteSynced,
+} from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -95,7 +102,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     check.awareness({}, { awareness });
     check.flag({}, { connect, subdocs });
     this.board = client.board(board);
-    giveOwnClientId(doc);
+    giveOwnClientId(doc, awareness);
+    mendRootNames(doc);
+    const handleError = (error: Error) => this.emit('error', [error]);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
     this.undoneOrder = new UndoneOrder(doc, this);
@@ -103,20 +112,22 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       outermost: subdocs ? this.board.id : makers.get(options)?.board,
       receive: (message, before) => this.receive(message, before),
       leave: () => this.presence.leave(),
-      hasStrandedEdits: () =>
-        this.subdocuments instanceof StrandedSubdocuments && this.subdocuments.haveEdits,
+      hasStrandedEdits: () => this.subdocuments.haveStrandedEdits,
       handleChange: this.refresh,
-      handleError: (error) => this.emit('error', [error]),
+      handleError,
     });
     this.presence = new Presence(this.awareness, this, (update) => {
       const { view, isConnected } = this.courier;
       if (view && isConnected) client.tab.send({ type: 'presence', view, update });
     });
-    this.inner = subdocs ? new SyncedSubdocuments(doc, this.refresh, this.board.id, this.provide) : undefined;
+    this.inner = subdocs
+      ? new SyncedSubdocuments(doc, this.refresh, handleError, this.board.id, this.provide)
+      : undefined;
     this.outer = makers.get(options);
     this.subdocuments = this.outer
-      ? new DelegatedSubdocuments(doc, this.refresh)
-      : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, (error) => this.emit('error', [error])));
+      ? new DelegatedSubdocuments(doc, this.refresh, handleError)
+      : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, handleError));
+    if (!this.outer) noteChosenBoard(doc, this.board.id);
     if (!(this.outer && client.tab.closedBy)) this.subdocuments.start();
     if (!this.outer) doc.on('destroy', this.handleDestroy);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());

@@ -1,8 +1,8 @@
 // No update of a document carries what is inside its subdocuments. Each needs a provider and a board of its own.
 
-import { uint32 } from 'lib0/random';
 import * as Y from 'yjs';
 
+import { giveOwnClientId } from './client-ids.js';
 import { TessellateError } from './errors.js';
 
 /** By document, one for each of its providers. */
@@ -10,18 +10,8 @@ const providers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 /** By subdocument. It lets that one's provider tell those of the documents around it. */
 const watchers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 
-const ownIds = new WeakMap<Y.Doc, number>();
-
-/**
- * Yjs gives a subdocument its parent's `clientID`, also each time that it is unloaded. Its next edits would then
- * repeat the ids of its earlier ones.
- */
-export function giveOwnClientId(doc: Y.Doc): void {
-  if (doc._item) ownIds.set(doc, (doc.clientID = ownIds.get(doc) ?? uint32()));
-}
-
 function giveOwnClientIds({ added }: Record<'added', Set<Y.Doc>>): void {
-  added.forEach(giveOwnClientId);
+  for (const subdoc of added) giveOwnClientId(subdoc);
 }
 
 /** By transaction. Yjs reports no subdocument that one both adds and deletes, even if another takes its guid. */
@@ -49,12 +39,19 @@ export abstract class Subdocuments {
   protected readonly isDeep: boolean = false;
   /** Whether an outer provider has made this document's, and not the app. */
   readonly isDelegated: boolean = false;
+  /** Those with edits that nothing saves. */
+  protected readonly stranded = new Set<Y.Doc>();
   private readonly watched = new Set<Y.Doc>();
 
   constructor(
     protected readonly doc: Y.Doc,
     protected readonly onChange: () => void,
+    private readonly onError: (error: Error) => void,
   ) {}
+
+  get haveStrandedEdits(): boolean {
+    return this.stranded.size > 0;
+  }
 
   start(): void {
     const { doc } = this;
@@ -69,6 +66,7 @@ export abstract class Subdocuments {
   }
 
   destroy(): void {
+    this.stranded.clear();
     this.withdraw();
     this.doc.off('subdocs', this.handleSubdocs);
     this.watched.forEach(this.unwatch);
@@ -86,6 +84,22 @@ export abstract class Subdocuments {
 
   /** Whether a subdocument with that provider needs nothing from this one. */
   protected abstract leavesTo(provider: Subdocuments): boolean;
+
+  protected strand(subdoc: Y.Doc): void {
+    if (this.stranded.has(subdoc)) return;
+    this.stranded.add(subdoc);
+    // The app may be about to give it a provider, or to listen to a new one.
+    queueMicrotask(() => {
+      if (!this.stranded.has(subdoc)) return;
+      this.onError(
+        new TessellateError(
+          'unsaved',
+          `subdocument ${subdoc.guid} has edits and no provider, so they are not saved`,
+        ),
+      );
+      this.onChange();
+    });
+  }
 
   private lookInside(doc: Y.Doc): void {
     // It goes ahead of the app's listeners, which may edit a subdocument.
@@ -137,39 +151,9 @@ export abstract class Subdocuments {
 /** Notices edits in subdocuments, at any depth, that nothing syncs. */
 export class StrandedSubdocuments extends Subdocuments {
   protected override readonly isDeep = true;
-  private readonly stranded = new Set<Y.Doc>();
-
-  constructor(
-    doc: Y.Doc,
-    onChange: () => void,
-    private readonly onError: (error: Error) => void,
-  ) {
-    super(doc, onChange);
-  }
-
-  get haveEdits(): boolean {
-    return this.stranded.size > 0;
-  }
-
-  override destroy(): void {
-    this.stranded.clear();
-    super.destroy();
-  }
 
   notice(subdoc: Y.Doc, isEdited: boolean): void {
-    if (!isEdited || this.isLeftToAnother(subdoc) || this.stranded.has(subdoc)) return;
-    this.stranded.add(subdoc);
-    // The app may be about to give it a provider, or to listen to a new one.
-    queueMicrotask(() => {
-      if (!this.stranded.has(subdoc)) return;
-      this.onError(
-        new TessellateError(
-          'unsaved',
-          `subdocument ${subdoc.guid} has edits and no provider, so they are not saved`,
-        ),
-      );
-      this.onChange();
-    });
+    if (isEdited && !this.isLeftToAnother(subdoc)) this.strand(subdoc);
   }
 
   protected leavesTo(): boolean {

@@ -23,6 +23,13 @@ export function noteSynced(subdoc: Y.Doc, provider: TessellateProvider, isSynced
   if (providers.size === Number(isSynced)) subdoc.emit('sync', [isSynced, subdoc]);
 }
 
+/** By document, the groups for which the app has ever given it a provider. */
+const chosenGroups = new WeakMap<Y.Doc, Set<string>>();
+
+export function noteChosenBoard(doc: Y.Doc, board: BoardId): void {
+  chosenGroups.set(doc, (chosenGroups.get(doc) ?? new Set<string>()).add(groupOf(board)));
+}
+
 export class SyncedSubdocuments extends Subdocuments {
   protected override readonly isDeep = true;
   readonly providers = new Map<Y.Doc, TessellateProvider>();
@@ -32,15 +39,18 @@ export class SyncedSubdocuments extends Subdocuments {
   private readonly unsent = new Set<Y.Doc>();
   /** Destroyed providers whose edits are not saved. */
   private readonly leaving = new Set<TessellateProvider>();
+  /** Unloading, moving and Undo each put a new document in a subdocument's place. */
+  private readonly privateGuids = new Set<string>();
   private worst: { provider: TessellateProvider; state: SaveState } | undefined;
 
   constructor(
     doc: Y.Doc,
     onChange: () => void,
+    onError: (error: Error) => void,
     readonly board: BoardId,
     private readonly provide: (board: BoardId, subdoc: Y.Doc) => TessellateProvider,
   ) {
-    super(doc, onChange);
+    super(doc, onChange, onError);
   }
 
   get haveGivenUp(): boolean {
@@ -83,8 +93,7 @@ export class SyncedSubdocuments extends Subdocuments {
   provideDue(): void {
     if (this.due.size === 0) return;
     for (const [subdoc, around] of this.due) {
-      if (this.providers.has(subdoc) || [subdoc, ...around].some((doc) => this.isLeftToAnother(doc)))
-        continue;
+      if (this.providers.has(subdoc) || [subdoc, ...around].some(this.isKeptOut)) continue;
       // The new provider reports whatever the device holds of that board.
       for (const earlier of this.leaving)
         if (earlier.doc.guid === subdoc.guid && !earlier.hasGivenUp) this.leaving.delete(earlier);
@@ -107,6 +116,10 @@ export class SyncedSubdocuments extends Subdocuments {
   override notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void {
     if (this.providers.has(subdoc) || this.isLeftToAnother(subdoc) || !(isEdited || isLoaded)) return;
     const around = this.subdocumentsAround(subdoc);
+    if ([subdoc, ...around].some(this.isKeptOut)) {
+      if (isEdited && !around.some((doc) => this.isLeftToAnother(doc))) this.strand(subdoc);
+      return;
+    }
     // One that lies inside itself would load without end.
     if (!isEdited && subdoc.autoLoad && around.some(({ guid }) => guid === subdoc.guid)) return;
     this.due.set(subdoc, around);
@@ -119,9 +132,21 @@ export class SyncedSubdocuments extends Subdocuments {
   }
 
   protected override forget(subdoc: Y.Doc): void {
+    if (this.isPrivate(subdoc)) this.privateGuids.add(subdoc.guid);
+    for (const one of this.stranded)
+      if ([one, ...this.subdocumentsAround(one)].includes(subdoc) && this.stranded.delete(one))
+        this.onChange();
     if (this.due.has(subdoc) && !this.isLeftToAnother(subdoc)) this.provideDue();
     if (this.providers.get(subdoc)?.awaitsConnect) this.unsent.add(subdoc);
     else this.retire(subdoc);
+  }
+
+  private readonly isKeptOut = (subdoc: Y.Doc) => this.isLeftToAnother(subdoc) || this.isPrivate(subdoc);
+
+  /** What the app has put into another group may not be for this one's members, also once its provider is gone. */
+  private isPrivate(subdoc: Y.Doc): boolean {
+    const groups = [...(chosenGroups.get(subdoc) ?? [])];
+    return this.privateGuids.has(subdoc.guid) || groups.some((group) => group !== groupOf(this.board));
   }
 
   private subdocumentsAround(subdoc: Y.Doc): Y.Doc[] {

@@ -20,8 +20,11 @@ import { RESTORING } from '../undo-history';
 import { keyForCopy, madeShapes, parseKey, shapesBroughtBack } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
-/** `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it. */
-type Deletion = [deleter: string, ids: unknown[], unrestored?: unknown];
+/**
+ * `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it.
+ * `client` is the Yjs client that wrote the entry, so one under any other id is a restore's copy.
+ */
+type Deletion = [deleter: string, ids: unknown[], unrestored?: unknown, client?: unknown];
 
 interface Kept {
   shape: string;
@@ -55,7 +58,7 @@ export class Deletions {
   }
 
   add(ids: string[]): void {
-    this.entries.push([[this.visit, ids] satisfies Deletion]);
+    this.entries.push([[this.visit, ids, [], this.doc.clientID] satisfies Deletion]);
   }
 
   deleters(): string[] {
@@ -100,9 +103,9 @@ export class Deletions {
     for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
       itemsIn(transaction, run),
     )) {
-      if (parent !== this.entries || this.isByRestore(id)) continue;
+      if (parent !== this.entries) continue;
       for (const [at, entry] of (content.getContent() as unknown[]).entries()) {
-        if (!isDeletion(entry) || entry[0] !== this.visit) continue;
+        if (!isDeletion(entry) || entry[0] !== this.visit || this.isByRestore(entry, id)) continue;
         const shapes = [...entry[1], ...unrestoredIn(entry)].filter(
           (shape): shape is string => left.has(shape) && !this.final().has(shape),
         );
@@ -111,6 +114,18 @@ export class Deletions {
       }
     }
   };
+
+  /** For the transaction of a Redo, which repeats an entry although Yjs may have given the document a new client since. */
+  signRedone({ beforeState }: Y.Transaction): void {
+    const { clientID } = this.doc;
+    for (const { id, content } of shownIn(this.entries))
+      if (
+        id.client === clientID &&
+        id.clock >= (beforeState.get(clientID) ?? 0) &&
+        content instanceof Y.ContentAny
+      )
+        content.arr = (content.arr as Deletion[]).map((entry) => entry.with(3, clientID));
+  }
 
   /** Takes out and puts back what the entries call for. */
   settle(): void {
@@ -151,7 +166,7 @@ export class Deletions {
     const { clientID, store } = this.doc;
     const first = this.replacements.find(({ entry }) => Y.compareIDs(entry, old))?.first ?? old;
     this.replacements.push({ first, entry: Y.createID(clientID, Y.getState(store, clientID)) });
-    this.entries.push([[this.visit, [], shapes] satisfies Deletion]);
+    this.entries.push([[this.visit, [], shapes, clientID] satisfies Deletion]);
   }
 
   /**
@@ -222,12 +237,15 @@ export class Deletions {
   }
 
   private written(byRestore: boolean): Deletion[] {
-    return [...shownIn(this.entries)]
-      .filter(({ id }) => this.isByRestore(id) === byRestore)
-      .flatMap(({ content }) => (content.getContent() as unknown[]).filter(isDeletion));
+    return [...shownIn(this.entries)].flatMap(({ id, content }) =>
+      (content.getContent() as unknown[])
+        .filter(isDeletion)
+        .filter((entry) => this.isByRestore(entry, id) === byRestore),
+    );
   }
 
-  private isByRestore({ client }: Y.ID): boolean {
+  private isByRestore([, , , writer]: Deletion, { client }: Y.ID): boolean {
+    if (writer !== undefined) return writer !== client;
     const { size } = this.doc.store.clients;
     if (this.restorers.clientsSeen !== size) {
       const ids = new Set(restoredCopies(this.doc).map(({ copy }) => copy.client));

@@ -222,7 +222,9 @@ export class ShapeStore {
     this.history.destroy();
   }
 
-  private readonly noteDeletion = (_: unknown, { origin }: Y.Transaction) => {
+  private readonly noteDeletion = (_: unknown, transaction: Y.Transaction) => {
+    const { origin } = transaction;
+    if (origin === this.history) this.deletions.signRedone(transaction);
     this.isSettlingDue ||= origin === this || origin === this.history;
   };
 

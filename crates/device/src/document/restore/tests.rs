@@ -315,7 +315,7 @@ fn so_does_that_of_a_native_writer_with_the_lowest_id() {
     cross_a_restore(crate::YrsDocument::from_random(0).doc().client_id().get());
 }
 
-/// A known issue: in the npm package, Yjs draws the id.
+/// A known issue: Yjs draws the id of a document that has no provider yet, and in release 0.6 of any.
 #[test]
 #[should_panic(expected = "the value is overwritten")]
 fn a_value_with_any_client_id_outlasts_a_restore() {
