@@ -18,3 +18,7 @@ So a writer's provider only stays `local` while some of that content may be in r
 The test is "a document that comes with another's unsaved edit is not called saved before that is". It costs a pass over the document at its first catch-up, and offline such a cache can be `local` where it was `saved`.
 
 A second model tester found that `whenSaved()` still resolved, and that the state stayed `local` for as long as only two relays were up. The device now takes such content for its own work as soon as the app waits for it, or it has caught up without a majority.
+
+A third found two faults in that. A reader who called `whenSaved()` offline got an empty edit, so it could not sign out, and was `refused` for good if it had been removed. And the device forgot borrowed content when the provider was disconnected, replaced or destroyed, and never counted that of subdocuments.
+So `whenSaved()` now only waits for such content, in subdocuments too. The empty edit is made only once the board has caught up with a relay. The page remembers which of a document's ids are not yet vetted, and names them in each new view, which keeps the board open until relays have answered.
+`web/tests/borrowing-node.test.ts` shows these. Offline, `whenSaved()` on such a cache still waits until the device is online, since it cannot know better.

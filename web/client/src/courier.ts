@@ -5,7 +5,7 @@
 
 import * as Y from 'yjs';
 
-import { agreedStateVector, noteAgreement } from './agreement.js';
+import { agreedStateVector, noteAgreement, unvettedIds } from './agreement.js';
 import { encodeState } from './codec.js';
 import { TessellateError } from './errors.js';
 import { HalfPairs } from './half-pairs.js';
@@ -49,6 +49,8 @@ export class Courier {
   private lastOwn = 0;
   /** The document may hold something that the host was never sent. */
   private hasUnsent: boolean;
+  /** It has content from elsewhere, which the board may have only from others' unsaved edits. */
+  private mayBorrow: boolean;
   /** How often there has been a new reason to think so. */
   private doubts = 0;
   /** Those whose outcome is not known yet. */
@@ -73,7 +75,7 @@ export class Courier {
     origin: unknown,
     private readonly recipient: Recipient,
   ) {
-    this.hasUnsent = doc.store.clients.size > 0;
+    this.hasUnsent = this.mayBorrow = doc.store.clients.size > 0;
     this.halfPairs = new HalfPairs(doc);
     this.edits = new OwnEdits(doc, origin, {
       handleUpdate: (update, transaction) => this.send(update, transaction),
@@ -242,6 +244,8 @@ export class Courier {
       view,
       board: this.board,
       stateVector,
+      // A connected view tells with its catch-up, and one with unsent edits is not saved anyway.
+      brought: this.isConnected || this.hasUnsent ? undefined : this.brought(),
       outermost: this.recipient.outermost,
     });
     this.toldUnsendable = false;
@@ -266,8 +270,10 @@ export class Courier {
     try {
       if (message.type === 'opened' || message.type === 'progress' || message.type === 'updates')
         this.merge(message.updates);
-      if (this.isConnected && ['local', 'saved'].includes(this.saveState))
-        noteAgreement(this.doc, this.board);
+      if (['local', 'saved'].includes(this.saveState)) {
+        this.mayBorrow = !!this.state?.borrows;
+        if (this.isConnected) noteAgreement(this.doc, this.board, this.mayBorrow);
+      }
     } finally {
       if (this.isConnected) this.recipient.receive(message, before);
       this.recipient.handleChange();
@@ -308,17 +314,23 @@ export class Courier {
     const { view, hostStateVector } = this;
     const contents = view && hostStateVector && this.encode(hostStateVector);
     if (!contents) return;
+    this.mayBorrow ||= this.hasUnsent;
     this.isTidied = board && onlyTidies(contents.update, board);
     this.tab.send({
       type: 'catch-up',
       view,
       ...contents,
+      brought: this.brought(),
       onlyTidies: this.isTidied,
       sequence: ++this.sequence,
     });
     if (this.hasUnsent) this.lastOwn = this.sequence;
     this.hasUnsent = false;
     this.adoptEncoding(contents.update);
+  }
+
+  private brought(): Uint8Array | undefined {
+    return this.mayBorrow ? unvettedIds(this.doc, this.board) : undefined;
   }
 
   /** The whole document, with any edit by which it has mended half of a pair. */

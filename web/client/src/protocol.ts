@@ -90,6 +90,11 @@ export interface Contents {
   keepsHistory: boolean;
 }
 
+/** The ids of what a document has from elsewhere, and the board may have only from others' unsaved edits. */
+export interface Brought {
+  brought?: Uint8Array | undefined;
+}
+
 /** Among synced subdocuments, the board of the document around them all. That one's save state covers theirs. */
 export type Outermost = BoardId | undefined;
 
@@ -97,11 +102,11 @@ export type Outermost = BoardId | undefined;
 export type FromView = { view: string } &
   /** Without a state vector the view only follows the save state. */
   (
-    | { type: 'open'; board: BoardId; stateVector: Uint8Array | undefined; outermost: Outermost }
+    | ({ type: 'open'; board: BoardId; stateVector: Uint8Array | undefined; outermost: Outermost } & Brought)
     // `isApplied` says that the app applied an update, which is how refused edits are made again.
     | { type: 'edit'; update: Uint8Array; isApplied: boolean; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
-    | ({ type: 'catch-up'; sequence: number; onlyTidies?: boolean } & Contents)
+    | ({ type: 'catch-up'; sequence: number; onlyTidies?: boolean } & Contents & Brought)
     /** Whether the document holds edits that will come only with the next catch-up. */
     | { type: 'unsent'; hasUnsent: boolean }
     /** Whether it holds edits that no catch-up can carry. */
@@ -135,6 +140,8 @@ export interface ViewState {
   outsider: boolean;
   saveState: SaveState;
   mayBeSaved: boolean;
+  /** Too few relays are known to hold some of what the document brought, and no work of the device's waits for that. */
+  borrows: boolean;
   /** The last of the view's edits that `saveState` covers. */
   through: number;
 }

@@ -157,6 +157,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** @internal */
+  get borrows(): boolean {
+    return !!this.courier.state?.borrows || !!this.inner?.borrow;
+  }
+
+  /** @internal */
   get awaitsConnect(): boolean {
     return !this.courier.isConnected && this.saveState === 'saving';
   }
@@ -210,7 +215,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       };
       this.waits.add(() => {
         const [state, { closedBy }] = [this.saveState, this.client.tab];
-        if (!isAsked && (state === 'local' || (state === 'saving' && isStored()))) {
+        if (!isAsked && (state === 'local' || (state === 'saving' && isStored())) && !this.borrows) {
           isAsked = true;
           // The device has every edit so far, and later ones may keep the state from ever being `saved`.
           // The state also tells of any failure.

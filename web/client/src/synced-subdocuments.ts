@@ -57,6 +57,10 @@ export class SyncedSubdocuments extends Subdocuments {
     return [...this.leaving].some((provider) => provider.hasGivenUp);
   }
 
+  get borrow(): boolean {
+    return [...this.leaving, ...this.providers.values()].some((provider) => provider.borrows);
+  }
+
   /** The worst of this state and those of the subdocuments. */
   saveStateWith(own: SaveState): SaveState {
     this.worst = undefined;

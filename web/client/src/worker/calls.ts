@@ -152,10 +152,8 @@ export function makeCalls(
     },
     syncList: (space: SpaceId) => lists.sync(space),
     flushSpace: (space: SpaceId) => lists.flush(driver.core.boardsWithWork(space)),
-    flushBoard: (board: BoardId, withSubdocuments: boolean) => {
-      openBoard(board).relyOnBorrowed();
-      return lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]);
-    },
+    flushBoard: (board: BoardId, withSubdocuments: boolean) =>
+      lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]),
     createBoards: (space: SpaceId, titles: string[]) =>
       withTitles(space, once, (core) =>
         titles.map((title) => {

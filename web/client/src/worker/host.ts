@@ -344,7 +344,7 @@ export class Host {
     clearTimeout(board.closing);
     board.closing = setTimeout(() => {
       if (board.hasLiveViews || this.boards.get(board.id) !== board) return;
-      if (board.isBusy) return this.closeIfUnused(board);
+      if (board.isBusy || board.hasBorrowers) return this.closeIfUnused(board);
       if (board.views.size === 0) this.boards.delete(board.id);
       board.close();
     }, LINGER_MS);

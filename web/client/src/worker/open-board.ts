@@ -114,11 +114,16 @@ export class OpenBoard {
     return [...this.views.values()].some((view) => view.isComparing && view.hasUnsent && !view.held);
   }
 
+  /** Only an open board finds out whether relays hold that content. */
+  get hasBorrowers(): boolean {
+    return [...this.views.values()].some((view) => view.borrowed);
+  }
+
   get isBusy(): boolean {
     return this.storing + this.reads > 0;
   }
 
-  addView({ view: id, stateVector, outermost }: FromView & { type: 'open' }, send: Send): void {
+  addView({ view: id, stateVector, outermost, brought }: FromView & { type: 'open' }, send: Send): void {
     const view: View = {
       id,
       send,
@@ -132,6 +137,7 @@ export class OpenBoard {
     view.coversSubdocuments = this.placeUnder(outermost);
     this.views.set(id, view);
     this.isActive = true;
+    this.noteBrought(view, brought);
     if (!stateVector) return this.driver.requestTurn();
     // The first view gets the stored updates as they are loaded.
     if (this.isLoaded) view.unsent.push(this.driver.core.encodeSince(this.id, stateVector));
@@ -180,8 +186,8 @@ export class OpenBoard {
       this.take(view, view.held);
       status = this.status();
     }
-    // A sync shows that most borrowed content is saved, but none comes without a majority.
-    const mayYetSync = !status.synced && (!status.caughtUp || this.driver.isInReach);
+    // A sync shows that most borrowed content is saved, but none comes without a majority, and own work should not wait for one.
+    const mayYetSync = !status.synced && (!status.caughtUp || (this.driver.isInReach && !status.saving));
     if (!(mayYetSync && status.standing === 'writer') && this.relyOnBorrowed()) status = this.status();
     for (const [id, view] of this.views) {
       // Later edits build on any that were refused, so those have to go again.
@@ -379,8 +385,14 @@ export class OpenBoard {
     }
   }
 
+  private noteBrought(view: View, ids: Uint8Array | undefined): void {
+    if (!ids || ids.length <= EMPTY_UPDATE_BYTES) return;
+    this.load();
+    if (this.driver.core.hasUnheld(this.id, ids)) view.borrowed = ids;
+  }
+
   /** Returns whether any content that documents have borrowed has become this device's work. */
-  relyOnBorrowed(): boolean {
+  private relyOnBorrowed(): boolean {
     let isUnheld = false;
     for (const view of this.views.values()) {
       isUnheld ||=
@@ -484,8 +496,7 @@ export class OpenBoard {
     const mayOnlyTidy = isCatchUp && !view.isSuspect && !view.holdsForbidden && this.isViewersDeletion(edit);
     if (mayOnlyTidy && edit.onlyTidies === undefined)
       return this.askToCatchUp(view, this.driver.core.encodeSince(this.id, Uint8Array.of(0)));
-    if (isCatchUp && view.hasUnsent && this.driver.core.hasUnheld(this.id, edit.unchecked))
-      view.borrowed = edit.unchecked;
+    if (isCatchUp) this.noteBrought(view, edit.brought);
     view.owesCatchUp &&= !isCatchUp;
     view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
@@ -595,6 +606,7 @@ export class OpenBoard {
       outsider: standing === 'outsider',
       saveState,
       mayBeSaved,
+      borrows: !!view.borrowed,
       through,
     });
     if (view.isRefused) return state('refused', stored);
