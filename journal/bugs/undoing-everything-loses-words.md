@@ -21,6 +21,7 @@ The tester had three longer forms, which it did not run again after the fix. All
 
 **Cost.** If somebody deletes restored words and undoes that just as the restore is undone, those words stay.
 
-**Still open.** Yjs puts an Undo's copy of a run before the run's first letter, so parts that two Undos bring back can change places. Nothing was built for that. `such words return in their order` is expected to fail.
+**Their order.** Yjs puts an Undo's copy of a run before the run's first letter, so parts that two Undos brought back could change places. That needs no restore: two people who delete "abcd" and "ab" at once and undo it got "cdab".
+Letters that were typed in one go have a known order. So after each Undo the page checks its new copies against the others of that go that show, and replaces any that lie wrongly by copies in the right place (`typed-order.ts`). Of 200 random histories 30 ended out of order before, and none of 200 does now. Putting every copy beside its own letter would be exact for words of different goes too, but takes an item for each letter of every restore.
 
-**Tests.** `words return when their deleter undoes that, though the restore that it deleted from is undone`, and `no letter is lost once everybody has undone every deletion and restore`.
+**Tests.** `words return when their deleter undoes that, though the restore that it deleted from is undone`, `such words return in their order`, `words that two have deleted return in their order`, and `no letter is lost once everybody has undone every deletion and restore`.

@@ -236,6 +236,19 @@ test('a copy of an older edit by version 0.3 does not rank with a later one that
   }
 });
 
+test('words that two have deleted return in their order', () => {
+  const members = newBoard();
+  const [ada, bo] = members;
+  ada.type(0, FIRST.length, '');
+  bo.type(0, 4, '');
+  for (const member of [ada, bo]) {
+    meet(members);
+    member.undo();
+  }
+  meet(members);
+  for (const member of members) assert.equal(member.words(), FIRST);
+});
+
 test('words that two have deleted stay away while one of them is absent', { todo }, () => {
   const [ada, bo, cy] = newBoard();
   for (const member of [ada, bo]) member.type(0, 2, '');

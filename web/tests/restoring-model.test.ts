@@ -511,7 +511,7 @@ test('words return when their deleter undoes that, though the restore that it de
   shows(FIRST);
 });
 
-test('such words return in their order', { todo: 'a known issue' }, async () => {
+test('such words return in their order', async () => {
   const { all, ada, bo, restore, shows, first } = await withVersions();
   ada.type(0, FIRST.length, '');
   await restore(ada, first);
@@ -551,6 +551,7 @@ test('no letter is lost once everybody has undone every deletion and restore', (
       undo(prng.oneOf(random, left));
     const lost = Array.from(FIRST).filter((letter) => !ada.words()?.includes(letter));
     assert.deepEqual(lost, [], log.join(' '));
+    assert.equal(ada.words(), FIRST, log.join(' '));
   }));
 
 test('each restore by another program shows its version too', () =>
@@ -570,4 +571,97 @@ test('two restores at once bring a nested type back once', { todo: 'a known issu
   for (const update of updates) Y.applyUpdate(provider.doc, update);
   await provider.whenSaved();
   assert.deepEqual(list.toJSON(), ['Launch']);
+});
+
+test('Undo takes back a restore whose shape its user has deleted and brought back since', async () => {
+  const { ada, restore, shows, first } = await withVersions();
+  ada.delete();
+  await restore(ada, first);
+  ada.delete();
+  ada.undo();
+  shows(FIRST);
+  ada.undo();
+  // The place of a text stays, and does not show without words.
+  shows('');
+});
+
+test('Undo and Redo of a restore cover the words that another has deleted from it and brought back', async () => {
+  const { all, ada, bo, restore, shows, first } = await withVersions();
+  ada.type(2, 4, '');
+  await restore(ada, first);
+  meet(all);
+  bo.type(4, 2, '');
+  bo.undo();
+  meet(all);
+  for (const [step, words] of [
+    ['undo', 'ab'],
+    ['undo', FIRST],
+    ['redo', 'ab'],
+    ['redo', FIRST],
+  ] as const) {
+    ada[step]();
+    shows(words);
+  }
+});
+
+/** Each step is followed by the words that all must then have. */
+async function walk(
+  begin: (ada: Member) => void,
+  steps: string[],
+  restorer: 'ada' | 'bo' = 'ada',
+): Promise<void> {
+  const board = await withVersions();
+  const { all, ada, restore, first } = board;
+  begin(ada);
+  meet(all);
+  await restore(board[restorer], first);
+  for (const [at, [name = '', step, words]] of steps.map((step) => step.split(' ')).entries()) {
+    meet(all);
+    board[name as 'ada' | 'bo'][step as 'undo' | 'redo']();
+    meet(all);
+    for (const member of all) assert.equal(member.words() ?? '', words ?? '', `step ${at}`);
+  }
+}
+
+test('a deletion and the restore after it can be undone and redone again and again', async () => {
+  for (const restorer of ['ada', 'bo'] as const) {
+    for (const [begin, rest] of [
+      [(ada: Member) => ada.delete(), ''],
+      [(ada: Member) => ada.type(0, 4, ''), 'cd'],
+    ] as const) {
+      const round = [
+        `${restorer} undo ${rest}`,
+        `ada undo ${FIRST}`,
+        `ada redo ${rest}`,
+        `${restorer} redo ${FIRST}`,
+      ];
+      await walk(begin, [...round, ...round, ...round.slice(0, 2)], restorer);
+    }
+  }
+});
+
+test('Undo takes back a restore once a later one is undone', async () => {
+  const { ada, restore, shows, first } = await withVersions();
+  ada.type(0, FIRST.length, '');
+  await restore(ada, first);
+  ada.type(4, 2, '');
+  await restore(ada, first);
+  for (const words of ['ab😀', FIRST, '']) {
+    ada.undo();
+    shows(words);
+  }
+});
+
+test('Undo of a second deletion brings a shape back, although a restore had overruled the first', async () => {
+  const { all, ada, bo, save, restore, first } = await withVersions();
+  bo.step(() => bo.store.write([{ id: 'new', after: { type: 'rectangle' } }]));
+  for (const id of [await save(bo), first]) {
+    bo.delete('new');
+    meet(all);
+    await restore(ada, id);
+    meet(all);
+  }
+  bo.undo();
+  meet(all);
+  assert.ok(ada.store.read().has('new'));
 });

@@ -84,8 +84,9 @@ test('a subdocument with a private board stays out of the group after its client
   await new TessellateProvider(owner, own, page).whenSaved();
   await owner.close();
   page.getText().insert(0, 'private');
-  await outer.whenSaved();
+  await assert.rejects(outer.whenSaved(), { code: 'refused-work' });
   assert.equal(outer.providerOf(page), undefined);
+  outer.destroy();
 });
 
 test('a subdocument stays synced when the first of two providers ends', async () => {
@@ -157,4 +158,32 @@ test('one whose own provider was for the same group is taken over', async () => 
   page.getText().insert(0, 'shared');
   await outer.whenSaved();
   assert.equal(await wordsOn(own), 'shared');
+});
+
+test('a private subdocument stays out of the group if its provider ends with edits under way', async () => {
+  for (const isConnected of [true, false]) {
+    const { page, note, outer, own } = await withPageOn(() => client.createBoard());
+    const inner = new TessellateProvider(client, own, page, { subdocs: true });
+    await inner.whenSaved();
+    if (!isConnected) inner.disconnect();
+    for (const edited of [page, note]) edited.getText().insert(0, 'private');
+    inner.destroy();
+    assert.deepEqual([outer.providerOf(page), outer.providerOf(note)], [undefined, undefined]);
+    assert.equal(outer.saveState === 'refused', !isConnected);
+    outer.destroy();
+  }
+});
+
+test('no provider calls a subdocument’s edit saved that a destroyed one has not sent', async () => {
+  for (const isLater of [true, false]) {
+    const { doc, first, type } = await withPage(client);
+    const plain = new TessellateProvider(client, first.board.id, doc);
+    if (isLater) first.destroy();
+    else first.disconnect();
+    type('unsent');
+    first.destroy();
+    await assert.rejects(first.whenSaved(), { code: 'unsaved' });
+    await assert.rejects(plain.whenSaved(), { code: 'refused-work' });
+    plain.destroy();
+  }
 });

@@ -54,6 +54,19 @@ export function itemsIn(transaction: Y.Transaction, run: Run): Y.Item[] {
   return items;
 }
 
+export function isGone({ store }: Y.Doc, [client, start, length]: Run): boolean {
+  for (let clock = start; clock < start + length;) {
+    const item = Y.getItem(store, Y.createID(client, clock));
+    if (!item.deleted) return false;
+    clock = item.id.clock + item.length;
+  }
+  return true;
+}
+
+export function* shownIn(list: { _start: Y.Item | null }): Generator<Y.Item> {
+  for (let item = list._start; item; item = item.right) if (!item.deleted) yield item;
+}
+
 /** Puts the content between `after` and `item` in a list, or under `key` in the map of `item`. */
 export function addItem(
   transaction: Y.Transaction,

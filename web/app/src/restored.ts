@@ -16,9 +16,11 @@ import {
   runOf,
   runsIn,
   setOf,
+  shownIn,
   without,
   wordsIn,
 } from './letter-runs';
+import { keepTypedOrder } from './typed-order';
 
 type Entry = [
   client: number,
@@ -75,6 +77,29 @@ export function noteUndone(doc: Y.Doc, items: Copied[]): void {
       if (!trusted.has(client)) lookOverRestore(doc, [client], traceAll);
   }
   noteCopies(doc, items);
+  doc.transact((transaction) => placeUndoneWords(transaction, items));
+}
+
+function placeUndoneWords(transaction: Y.Transaction, items: Copied[]): void {
+  const { doc } = transaction;
+  const made = items.flatMap(({ redone, length, content }): Run[] =>
+    redone && content instanceof Y.ContentString ? [[redone.client, redone.clock, length]] : [],
+  );
+  if (made.length === 0) return;
+  const [fresh, copies] = [setOf(made), stillCopies(doc, [...restoredBeside(doc, made), ...copiesIn(doc)])];
+  const texts = new Set(
+    runsIn(fresh).flatMap((run) => shownWords(transaction, run).map(({ parent }) => parent)),
+  );
+  for (const text of texts) {
+    const parts = [...shownIn(text as Y.Text)]
+      .filter(({ content }) => content instanceof Y.ContentString)
+      .flatMap((item) => traceBack(runOf(item), copies).sort((a, b) => a.made[1] - b.made[1]))
+      .map(({ of, made }) => ({ of, made, isNew: Y.isDeleted(fresh, Y.createID(made[0], made[1])) }));
+    const moved = keepTypedOrder(transaction, parts).map(([[client, clock, length], redone]) => {
+      return { id: Y.createID(client, clock), length, redone, content: Y.getItem(doc.store, redone).content };
+    });
+    noteCopies(doc, moved);
+  }
 }
 
 export function noteCopies(doc: Y.Doc, items: Copied[], ...byRestore: [1?]): void {
@@ -158,12 +183,30 @@ export const countCopies = (doc: Y.Doc): number =>
 export function copiesOf(doc: Y.Doc, runs: Run[], byRestores: Copy[] = []): Run[] {
   const copies = stillCopies(doc, [...KINDS.flatMap((kind) => notedIn(doc, kind)), ...byRestores]);
   const found = [...runs, ...runs.flatMap((run) => traceBack(run, copies)).map(({ of }) => of)];
+  return [...runs, ...copiedFrom(found, copies)];
+}
+
+function copiedFrom(found: Run[], copies: Copy[]): Run[] {
   const copied: Run[] = [];
   for (let fresh = found; fresh.length > 0; copied.push(...fresh)) {
     const next = copies.flatMap((copy) => fresh.flatMap((run) => copyOf(run, copy)));
     fresh = copied.reduce(without, runsIn(setOf(next)));
   }
-  return [...runs, ...copied];
+  return copied;
+}
+
+/** The runs, with all that anyone's Undo has copied from them. */
+export function undoneFrom(doc: Y.Doc, runs: Run[]): Run[] {
+  return [
+    ...runs,
+    ...copiedFrom(
+      runs,
+      stillCopies(
+        doc,
+        KINDS.flatMap((kind) => notedIn(doc, kind)),
+      ),
+    ),
+  ];
 }
 
 /** What trusted restores have copied in the texts and arrays that these runs are in. */

@@ -3,8 +3,8 @@
 import * as Y from 'yjs';
 
 import { noteDeletedWords } from './deleted-words';
-import { type Run, deleteItems, itemsIn, runOf, runsIn, setOf, without } from './letter-runs';
-import { copiesOf, countCopies, noteRestored, restoredBeside } from './restored';
+import { type Run, deleteItems, isGone, itemsIn, runOf, runsIn, setOf, without } from './letter-runs';
+import { copiesOf, countCopies, noteRestored, restoredBeside, undoneFrom } from './restored';
 
 type Step = Y.UndoManager['undoStack'][number];
 
@@ -69,11 +69,16 @@ export class UndoHistory extends Y.UndoManager {
     const [made, known] = [runsIn(step.insertions), this.afterRestore.get(step)];
     // Yjs would not bring back what counts as both made and deleted by the step.
     const copies = runsIn(step.deletions).reduce(without, this.withCopies(made));
-    // What others have brought back since a restore no longer depends on it.
-    const byOthers = copies.filter(
-      ([client, clock, length]) =>
-        known && client !== this.doc.clientID && clock + length > (known.get(client) ?? 0),
-    );
+    if (!known) return [...made, ...copies];
+    // What others have brought back since a restore no longer depends on it. That leaves out what they have copied from
+    // it, and later restores that are gone again.
+    const restored = restoredBeside(this.doc, made).map((copy) => copy.made);
+    const byOthers = [...undoneFrom(this.doc, made), ...restored.filter((run) => isGone(this.doc, run))]
+      .reduce(without, copies)
+      .filter(
+        ([client, clock, length]) =>
+          client !== this.doc.clientID && clock + length > (known.get(client) ?? 0),
+      );
     return this.withCopies(byOthers).reduce(without, [...made, ...copies]);
   }
 
@@ -88,6 +93,7 @@ export class UndoHistory extends Y.UndoManager {
     const older = steps.splice(0, Math.max(last, 0));
     steps.splice(1);
     const [step] = steps;
+    const made = step ? runsIn(step.insertions) : [];
     if (step) step.insertions = setOf(this.toTakeBack(step));
     const taken = take();
     if (step) this.takenBack.delete(step);
@@ -95,7 +101,9 @@ export class UndoHistory extends Y.UndoManager {
     // A restore's letters are older than it, so whoever brings them back later may do so.
     if (taken && reverse && !this.restores.has(reverse)) {
       const returned = this.withCopies(runsIn(reverse.insertions));
-      this.takenBack.set(reverse, returned.reduce(without, runsIn(taken.insertions)));
+      // A Redo deletes again, and no deletion stands against a restore's letters.
+      const gone = steps === this.redoStack ? copiesOf(this.doc, made) : runsIn(taken.insertions);
+      this.takenBack.set(reverse, returned.reduce(without, gone));
     }
     steps.unshift(...older);
     this.stopCapturing();

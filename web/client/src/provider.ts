@@ -157,6 +157,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** @internal */
+  get hasMissedEdits(): boolean {
+    return this.courier.hasMissedEdits || !!this.inner?.haveMissedEdits;
+  }
+
+  /** @internal */
   get borrows(): boolean {
     return !!this.courier.state?.borrows || !!this.inner?.borrow;
   }
@@ -205,7 +210,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   /** Resolves once every edit so far is saved. Rejects if some were refused or cannot be sent, or the client ends first. */
   whenSaved(): Promise<void> {
     return new Promise((resolve, reject) => {
-      if (this.courier.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
+      if (this.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
       if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
       let [isAsked, isSaved] = [false, false];
       const isStored = this.markStored();
@@ -282,8 +287,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.endWaits();
     this.release();
     this.subdocuments.destroy();
-    // The documents around a subdocument take over its unsent edits, as they would a later one.
-    if (this.courier.hasGivenUp && !this.doc.isDestroyed && !this.outer)
+    // The documents around a subdocument answer for its unsent edits, as they would for a later one.
+    if (this.courier.hasGivenUp && !this.doc.isDestroyed)
       for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
@@ -347,8 +352,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Once it is destroyed or its client has closed. Timers would keep Node.js running, and the document in memory. */
   private readonly release = () => {
-    // One that the app has made may be for a private board, so its subdocument stays left to it.
-    if (this.outer) this.subdocuments.withdraw();
+    this.subdocuments.withdraw();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
     this.stopWatchingPage();

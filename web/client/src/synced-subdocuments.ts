@@ -41,6 +41,8 @@ export class SyncedSubdocuments extends Subdocuments {
   private readonly leaving = new Set<TessellateProvider>();
   /** Unloading, moving and Undo each put a new document in a subdocument's place. */
   private readonly privateGuids = new Set<string>();
+  /** Those that were destroyed with the outer provider. */
+  private last: TessellateProvider[] = [];
   private worst: { provider: TessellateProvider; state: SaveState } | undefined;
 
   constructor(
@@ -55,6 +57,10 @@ export class SyncedSubdocuments extends Subdocuments {
 
   get haveGivenUp(): boolean {
     return [...this.leaving].some((provider) => provider.hasGivenUp);
+  }
+
+  get haveMissedEdits(): boolean {
+    return this.last.some((provider) => provider.hasMissedEdits);
   }
 
   get borrow(): boolean {
@@ -113,6 +119,7 @@ export class SyncedSubdocuments extends Subdocuments {
   }
 
   override destroy(): void {
+    this.last = [...this.providers.values()];
     super.destroy();
     this.unsent.forEach(this.retire);
   }

@@ -4,10 +4,10 @@
 import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { deleteItems, itemsIn, keyOf, lettersOf, runsIn, setOf } from '../letter-runs';
+import { deleteItems, itemsIn, keyOf, lettersOf, runsIn, setOf, shownIn } from '../letter-runs';
 import { noteRestore, noteRestoredLetters } from '../restored';
 import { RESTORING } from '../undo-history';
-import { Deletions, runsOf, shownIn } from '../whiteboard/deletions';
+import { Deletions, runsOf } from '../whiteboard/deletions';
 import { madeShapes, parseKey } from '../whiteboard/made-shapes';
 import { type Properties, deleteWhere } from '../whiteboard/store';
 

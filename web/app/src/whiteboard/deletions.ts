@@ -14,11 +14,12 @@ import {
   overlap,
   runOf,
   runsIn,
+  shownIn,
 } from '../letter-runs';
 import { type Copied, copiesOf, noteCopies, noteUndone } from '../restored';
 import { RESTORING } from '../undo-history';
 import { keyForCopy, madeShapes, parseKey, shapesBroughtBack } from './made-shapes';
-import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
+import { copiedTextsIn, newCopyingClient, textOf, textsIn } from './texts';
 
 /**
  * `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it.
@@ -30,8 +31,14 @@ interface Kept {
   shape: string;
   id: Y.ID;
   content: Y.Item['content'];
-  /** A restore has brought the shape back, perhaps as it was earlier, so this waits for an Undo. */
-  isOvertaken?: boolean;
+  /** A restore has brought the shape back, perhaps as it was earlier, so this waits for the Undo of these. */
+  heldFor?: Step[] | undefined;
+}
+
+/** One of this visit's deletions, whichever entry stands for it now. */
+interface Step {
+  /** The shapes that someone has brought back since. */
+  returned: Set<unknown>;
 }
 
 export class Deletions {
@@ -42,11 +49,11 @@ export class Deletions {
   private restorers = { ids: new Set<number>(), clientsSeen: 0 };
   private kept: Kept[] = [];
   /** This visit's entries that a restore has taken out, with the shapes that it has not brought back. */
-  private unrestored: [entry: Y.ID, shapes: string[]][] = [];
+  private unrestored: [entry: Y.ID, shapes: string[], step: Step][] = [];
   /** The entries that have taken the place of those, each with the one that the user made. */
   private readonly replacements: { entry: Y.ID; first: Y.ID }[] = [];
-  /** Unrestored shapes that someone else has brought back after all. */
-  private readonly returned = new Set<unknown>();
+  /** By an entry's list of ids, which a Redo keeps. */
+  private readonly steps = new WeakMap<object, Step>();
   private readonly client = newCopyingClient();
 
   constructor(
@@ -90,18 +97,23 @@ export class Deletions {
     const types: Map<unknown, unknown> = transaction.changed;
     if (types.has(this.erased)) this.erasedIds = undefined;
     if (transaction.origin === this || this.kept.length === 0) return;
-    const unrestored = types.has(this.doc.getMap('shapes')) ? this.ownUnrestored() : [];
-    const mayBeRestore = !transaction.local || transaction.origin === RESTORING;
-    if (!(mayBeRestore && types.has(this.entries)) && unrestored.length === 0) return;
+    const isRestore = (!transaction.local || transaction.origin === RESTORING) && types.has(this.entries);
+    const holding = isRestore || types.has(this.doc.getMap('shapes')) ? this.leftByRestores() : [];
+    if (!isRestore && holding.length === 0) return;
     const made: Map<unknown, unknown> = madeShapes(this.doc);
-    // The user's own Undo of a later restore can bring one back too.
-    for (const shape of unrestored) if (made.has(shape)) this.returned.add(shape);
-    if (!mayBeRestore) return;
+    const overruled = new Map<unknown, Step[]>();
+    const noteReturns = (step: Step, shapes: unknown[]) => {
+      for (const shape of shapes.filter((shape) => made.has(shape) && !step.returned.has(shape))) {
+        step.returned.add(shape);
+        overruled.set(shape, [...(overruled.get(shape) ?? []), step]);
+      }
+    };
+    // The user's own Undo or Redo of a restore can bring one back too.
+    if (types.has(this.doc.getMap('shapes'))) for (const [step, shapes] of holding) noteReturns(step, shapes);
     const own = this.ownIds();
-    for (const kept of this.kept) kept.isOvertaken ||= !own.has(kept.shape) && made.has(kept.shape);
     const left = new Set<unknown>(this.kept.map(({ shape }) => shape).filter((shape) => !own.has(shape)));
     for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
-      itemsIn(transaction, run),
+      isRestore ? itemsIn(transaction, run) : [],
     )) {
       if (parent !== this.entries) continue;
       for (const [at, entry] of (content.getContent() as unknown[]).entries()) {
@@ -109,10 +121,12 @@ export class Deletions {
         const shapes = [...entry[1], ...unrestoredIn(entry)].filter(
           (shape): shape is string => left.has(shape) && !this.final().has(shape),
         );
-        for (const shape of shapes) this.returned[made.has(shape) ? 'add' : 'delete'](shape);
-        if (shapes.length > 0) this.unrestored.push([Y.createID(id.client, id.clock + at), shapes]);
+        const step = this.stepOf(entry);
+        noteReturns(step, shapes);
+        if (shapes.length > 0) this.unrestored.push([Y.createID(id.client, id.clock + at), shapes, step]);
       }
     }
+    for (const kept of this.kept) if (!own.has(kept.shape)) kept.heldFor ??= overruled.get(kept.shape);
   };
 
   /** For the transaction of a Redo, which repeats an entry although Yjs may have given the document a new client since. */
@@ -127,12 +141,15 @@ export class Deletions {
         content.arr = (content.arr as Deletion[]).map((entry) => entry.with(3, clientID));
   }
 
-  /** Takes out and puts back what the entries call for. */
-  settle(): void {
-    for (const [entry, shapes] of this.unrestored.splice(0)) this.replace(entry, shapes);
+  /**
+   * Takes out and puts back what the entries call for. No entry takes out again what it had yielded to a restore, so it
+   * returns what it has put back of such shapes, if the restore's copies were gone.
+   */
+  settle(): Run[] {
+    for (const replaced of this.unrestored.splice(0)) this.replace(...replaced);
     this.noteReplacements();
     const [own, erased] = [this.ownIds(), this.final()];
-    if (own.size + erased.size + this.kept.length === 0) return;
+    if (own.size + erased.size + this.kept.length === 0) return [];
     const found = runsOf(this.doc, (shape) => own.has(shape) || erased.has(shape));
     const lost = found.filter(([shape]) => erased.has(shape));
     if (lost.length > 0)
@@ -144,29 +161,34 @@ export class Deletions {
       );
 
     const taken = found.filter(([shape]) => !erased.has(shape));
-    const undoable = new Set(this.leftByRestores());
-    const isHeld = ({ shape, isOvertaken }: Kept) => own.has(shape) || (isOvertaken && undoable.has(shape));
+    const undoable = new Set(this.leftByRestores().map(([step]) => step));
+    const isHeld = ({ shape, heldFor }: Kept) =>
+      own.has(shape) || heldFor?.some((step) => undoable.has(step));
     const back = this.kept.filter((kept) => !isHeld(kept) && !erased.has(kept.shape));
-    if (taken.length + back.length === 0) return;
+    if (taken.length + back.length === 0) return [];
     this.kept = this.kept.filter(isHeld);
-    this.doc.transact((transaction) => {
+    const shown = back.some(({ heldFor }) => heldFor) ? this.shownShapes() : undefined;
+    return this.doc.transact((transaction) => {
       for (const [shape, run] of taken) {
         const items = itemsIn(transaction, run);
         for (const { id, content } of items) this.kept.push({ shape, id, content: content.copy() });
         deleteItems(transaction, items);
       }
-      noteUndone(
-        this.doc,
-        back.map((kept) => this.putBack(transaction, kept)),
+      const copies = back.map((kept) => ({ ...kept, ...this.putBack(transaction, kept) }));
+      noteUndone(this.doc, copies);
+      return copies.flatMap(({ shape, heldFor, redone, length }): Run[] =>
+        heldFor && redone && !shown?.has(shape) ? [[redone.client, redone.clock, length]] : [],
       );
     }, this);
   }
 
-  private replace(old: Y.ID, shapes: string[]): void {
+  private replace(old: Y.ID, shapes: string[], step: Step): void {
     const { clientID, store } = this.doc;
     const first = this.replacements.find(({ entry }) => Y.compareIDs(entry, old))?.first ?? old;
     this.replacements.push({ first, entry: Y.createID(clientID, Y.getState(store, clientID)) });
-    this.entries.push([[this.visit, [], shapes, clientID] satisfies Deletion]);
+    const entry: Deletion = [this.visit, [], shapes, clientID];
+    this.steps.set(entry[1], step);
+    this.entries.push([entry]);
   }
 
   /**
@@ -198,6 +220,21 @@ export class Deletions {
     return { id, length, redone, content };
   }
 
+  /** The place of a text does not show without words. */
+  private shownShapes(): Set<string> {
+    const shown = [...madeShapes(this.doc)].filter(
+      ([id, shape]) =>
+        (shape as { originalText?: unknown } | null)?.originalText !== '' || textOf(this.doc, id).length > 0,
+    );
+    return new Set(shown.map(([id]) => id));
+  }
+
+  private stepOf([, ids]: Deletion): Step {
+    const step = this.steps.get(ids) ?? { returned: new Set() };
+    this.steps.set(ids, step);
+    return step;
+  }
+
   private final(): Set<unknown> {
     return (this.erasedIds ??= new Set(this.erased.toArray()));
   }
@@ -208,14 +245,18 @@ export class Deletions {
   }
 
   private ownUnrestored(): unknown[] {
-    return this.leftByRestores().filter((shape) => !this.returned.has(shape));
+    return this.leftByRestores().flatMap(([step, shapes]) =>
+      shapes.filter((shape) => !step.returned.has(shape)),
+    );
   }
 
-  /** The shapes whose deletion this visit can still undo, although a restore has taken out its entry. */
-  private leftByRestores(): unknown[] {
-    const written = this.ownEntries().flatMap(unrestoredIn);
-    const due = this.unrestored.flatMap(([, shapes]) => shapes);
-    return [...written, ...due];
+  /** The deletions that this visit can still undo, although a restore has taken out their entries. */
+  private leftByRestores(): [Step, shapes: unknown[]][] {
+    const written = this.ownEntries().filter((entry) => unrestoredIn(entry).length > 0);
+    return [
+      ...written.map((entry): [Step, unknown[]] => [this.stepOf(entry), unrestoredIn(entry)]),
+      ...this.unrestored.map(([, shapes, step]): [Step, unknown[]] => [step, shapes]),
+    ];
   }
 
   private idsOf(isMeant: (deleter: string) => boolean): Set<unknown> {
@@ -272,10 +313,6 @@ export function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape:
   for (const [shape, text] of textsIn(doc))
     if (isMeant(shape)) for (const item of shownIn(text)) found.push([shape, runOf(item)]);
   return found;
-}
-
-export function* shownIn(list: { _start: Y.Item | null }): Generator<Y.Item> {
-  for (let item = list._start; item; item = item.right) if (!item.deleted) yield item;
 }
 
 /** Yjs spoils a letter of two UTF-16 units if it is split between them. */

@@ -232,7 +232,8 @@ export class ShapeStore {
   private readonly settleOwn = () => {
     if (!this.isSettlingDue) return;
     this.isSettlingDue = false;
-    this.deletions.settle();
+    const [returned, redo] = [this.deletions.settle(), this.history.redoStack.at(-1)];
+    if (redo && returned.length > 0) redo.insertions = setOf([...runsIn(redo.insertions), ...returned]);
   };
 
   /** Yjs keeps a run of deleted entries as one number, so the array does not grow with use as a map does. */
