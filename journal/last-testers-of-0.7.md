@@ -81,7 +81,7 @@ Claims, ranges, floods of joins, the Rust SDK of 0.6, browsers and load with a c
 
 ## The last fixes
 
-Both finds are older ways in which a late version loses a file: [a deleted version](bugs/newcomers-version-empties-a-late-one.md#what-stays), and [two removals in a second](bugs/two-removals-in-a-second.md). The earlier testers' scripts for the mended and undone fixes passed, but for two that need the package or the app, which were not run.
+Both finds are older ways in which a late version loses a file: [a deleted version](bugs/newcomers-version-empties-a-late-one.md#three-more-ways), and [two removals in a second](bugs/two-removals-in-a-second.md). The earlier testers' scripts for the mended and undone fixes passed, but for two that need the package or the app, which were not run.
 
 Three recorded runs had 2,234 commands, 4,806 edits of the package and 60 faults, and lost nothing that was confirmed. One team went unchecked after a probable fault of the harness.
 A reopened provider was synced three times without edits that were at most 0.84 s old. The manual allows that unless the device had reconnected, which the record does not say. The load through the SDK was not run again.

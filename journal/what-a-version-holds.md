@@ -32,6 +32,30 @@ Ticks no longer follow the date, so a version from a stale board sorts before th
 
 A version's announcement grows by about 55 bytes for each removal since the last. The first version of a device that started from a snapshot may name every earlier removal once. A late removal costs the next snapshot one more fold.
 
+## Which removals a maker knew of
+
+An absence covers all versions from some tick on. Testers found [five histories](bugs/newcomers-version-empties-a-late-one.md#three-more-ways) in which it so covered a version whose maker had missed the removal.
+No choice of ticks can end that. If each of two makers knows of a removal that the other has missed, one of them comes second.
+
+| Option | Verdict |
+|---|---|
+| [Keep the last removal's tick](keeping-the-last-removals-tick.patch) in snapshots | Built earlier. It mends one history of the five, and was not tried on the two with a deleted version. |
+| Each version has a hash of every file that it holds | By estimate 12 kB for each version of 1,000 files. |
+| The maker syncs again after its announcement, and corrects the notes | It adds a sync to every version, and the maker may never return. |
+| Each version points to a chain of lists of the removals that its maker knew of (chosen) | A removal is listed once, and versions with no news add nothing. |
+
+A list has the hashes of the blobs that have gone or come back since an earlier list, and six bytes of the version's id name it. Lists replace the hashes by which a version used to disown released blobs.
+Each entry states gone or back. Toggling would be shorter, but a snapshot of a board without versions empties the lists for some members only, and they would then read a toggle differently.
+
+When a device reads the catalogue, it cuts each absence around the versions whose chains lack the removal. Folds merge an absence by its earlier end, so the cut survives in those of every release, and reaches them like any other correction.
+While a list of the chain has yet to arrive, ticks decide as before. A cut cannot be taken back, and must not rest on a list that is only late.
+
+**Cost.** A removal takes the same 17 bytes in snapshots as before, and a list about 25. A version's id has 48 random bits instead of 96. Reading the catalogue takes a step for each pair of a removed attachment and a list that a version names.
+
+**What stays.** Relays and folds know a version only by its tick, so two versions of one tick both hold a file if either does. That keeps a file too long and loses none.
+Makers avoid ties: a version skips 16 ticks for each removal that a snapshot has forgotten, and one for each further removal that it names. Two who have each missed one removal of the same second still tie, as `nor_does_one_that_shares_its_tick` shows.
+Random ticks would make that rarer. But they would also put versions behind removals that they have missed, which release 0.6 cannot correct.
+
 ## Giving up an upload
 
 A removed attachment's upload, and a version that relays refuse, are given up only after a sync that began later. The device opens a closed board for that.

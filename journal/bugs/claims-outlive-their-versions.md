@@ -8,7 +8,7 @@
 By reading, hourly versions beside a named one could add 32 MB a year.
 
 **Fix.** A string is claimed once, by the first version that has it. Its hash stays until the board has no version, since later ones rely on it.
-That also leaves room for more. A board may now have 16,384 claims before each version is held to 256, where a real attachment could be crowded out from the first.
+That also leaves room for more. A board may now have 16,384 claims of strings that it no longer has before each version is held to 256, where a real attachment could be crowded out from the first.
 
 **Test.** `deleted_versions_leave_one_hash_of_each_string_that_looks_like_an_id` and `so_it_does_among_thousands_of_strings_that_look_like_ids`.
 

@@ -9,16 +9,14 @@ use super::Board;
 use super::content::Content;
 use super::snapshot::Snapshot;
 use crate::Document;
-use crate::document::{Catalogue, with_catalogue};
+use crate::document::{Catalogue, Holding, with_catalogue};
 
 /// What a version is made of.
 pub(crate) struct BoardCopy {
     pub content: Vec<u8>,
     /// The last whose newcomers may see it.
     pub epoch: u64,
-    pub tick: u64,
-    /// What it says of the attachments that it holds.
-    pub holding: Catalogue,
+    pub holding: Holding,
 }
 
 impl<D: Document> Board<D> {
@@ -29,13 +27,9 @@ impl<D: Document> Board<D> {
     /// For a version that users who have joined by `epoch` may see.
     pub fn copy(&self, epoch: u64, unix_s: u64) -> Option<BoardCopy> {
         let content = &self.full.as_ref()?.content;
-        let catalogue = content.catalogue();
-        let spent = content.replica.pending.all_spent();
-        let tick = catalogue.next_tick(unix_s, &spent);
-        let mut holding = catalogue.holding_from(tick, &spent);
+        let (catalogue, spent) = (content.catalogue(), content.replica.pending.all_spent());
         let content = content.shown().encode_version();
-        holding.merge(catalogue.marking(tick, &content, &spent));
-        Some(BoardCopy { content, epoch, tick, holding })
+        Some(BoardCopy { holding: catalogue.holding(&content, unix_s, &spent), content, epoch })
     }
 
     /// Syncs afresh for the device's own sake. To the app a board that was synced stays so.

@@ -36,7 +36,7 @@ mod writer;
 use bytes::Bytes;
 
 pub use catalogue::VersionId;
-pub(crate) use catalogue::{Catalogue, Entry};
+pub(crate) use catalogue::{Catalogue, Entry, Holding};
 pub use contest::{Contest, KeyOutcome, MapKey, Outranking};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;

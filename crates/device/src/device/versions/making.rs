@@ -169,7 +169,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn make_version(
         &mut self,
         id: BoardId,
-        BoardCopy { content, epoch, tick, holding }: BoardCopy,
+        BoardCopy { content, epoch, holding }: BoardCopy,
         name: Option<&str>,
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
@@ -177,16 +177,16 @@ impl<S: Store, D: Document> Device<S, D> {
             compress_apart(&content, &client_ends(&content), self.core.context.config.compression_level);
         let content =
             blur_size(content, self.core.context.config.compression_level, &mut self.core.context.rng);
-        let version = VersionId::generate(&mut self.core.context.rng);
+        let version = VersionId::generate(&mut self.core.context.rng).with_list(holding.list);
         let entry = Entry {
             is_uploaded: false,
             id: version,
-            tick,
+            tick: holding.tick,
             unix_s: self.core.context.calendar.best_guess(),
             bytes: content.len() as u64,
             name: name.map(|name| (name.into(), self.user())),
         };
-        self.begin_upload(id, epoch, content, entry, holding);
+        self.begin_upload(id, epoch, content, entry, holding.notes);
         Ok(version)
     }
 

@@ -7,8 +7,11 @@
 //! made, by *ticks*, which are a logical clock. Writers of all releases must fold a catalogue to the same bytes, so this
 //! file's rules are fixed. What devices write in it is in [`notes`].
 
+mod departures;
 mod marks;
 mod notes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::hold::Hold;
 use tessellate_wire::{BlobId, Set, UserId, byte_string};
 
+pub(crate) use self::notes::Holding;
 use super::BadUpdate;
 use super::reader::{CATALOGUE_MARK, Piece, Reader};
 use super::union::Union;

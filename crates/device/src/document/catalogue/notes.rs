@@ -9,6 +9,7 @@ use rand::RngExt;
 use tessellate_wire::hold::Hold;
 use tessellate_wire::{BlobId, Rng, Set};
 
+use super::departures::{Departures, ListName};
 use super::{Catalogue, Entry, Ticks, VersionId};
 
 /// A version of release 0.6 that is made this soon after a removal, and without knowledge of it, holds the attachment.
@@ -19,12 +20,27 @@ const IN_NO_VERSION: u64 = u64::MAX;
 pub(super) const LASTING: u64 = u64::MAX;
 /// Ends the id of a version whose maker has named the removals that it knew of. Release 0.6 did not.
 const NAMES_REMOVALS: [u8; 4] = [0x5e, 0xe7, 0xa1, 0x07];
+/// The ticks that a version skips for a forgotten removal. One that has missed it has seldom skipped as many.
+const TICKS_PER_FORGOTTEN: u64 = 16;
+/// Removals of one second have one tick, so a version skips one for each further removal, up to this many.
+const MAX_SAME_SECOND: u64 = 8;
+
+/// What a version's maker says of the attachments that it holds.
+pub(crate) struct Holding {
+    pub tick: u64,
+    pub list: ListName,
+    pub notes: Catalogue,
+}
 
 impl VersionId {
     pub(crate) fn generate(rng: &mut Rng) -> VersionId {
         let mut id: [u8; 16] = rng.random();
         *id.last_chunk_mut().expect("ids are longer") = NAMES_REMOVALS;
         VersionId(id)
+    }
+
+    pub(super) fn names_removals(&self) -> bool {
+        self.0.ends_with(&NAMES_REMOVALS)
     }
 }
 
@@ -59,23 +75,33 @@ impl Catalogue {
         !notes.is_empty() && notes.into_update() == update
     }
 
-    /// The tick for a new version. It follows only what its maker knows, so that it precedes the removals that that
-    /// has missed. A catalogue without versions has forgotten its ticks, and starts again from the date.
+    /// For a new version with this content.
+    pub fn holding(&self, content: &[u8], unix_s: u64, spent: &Set<BlobId>) -> Holding {
+        let departures = self.departures(spent);
+        let tick = self.next_tick(unix_s, &departures);
+        let (list, mut notes) = departures.into_list(tick);
+        notes.merge(self.holding_from(tick, spent));
+        notes.merge(self.marking(tick, content, spent));
+        Holding { tick, list, notes }
+    }
+
+    /// It follows only what its maker knows, so that it mostly precedes the removals that that has missed. A catalogue
+    /// without versions has forgotten its ticks, and starts again from the date.
     ///
-    /// A removal whose note a snapshot has forgotten counts for one tick, so that the version follows those that have
-    /// missed it.
-    pub fn next_tick(&self, unix_s: u64, spent: &Set<BlobId>) -> u64 {
+    /// Versions of one tick hold the same attachments, so makers that know of different removals avoid each other's.
+    fn next_tick(&self, unix_s: u64, departures: &Departures) -> u64 {
         let all = self.notes().flat_map(|(_, it)| it.absences.values().chain([&it.added, &it.removed]));
         let ticks = all.copied().filter(|tick| ![IN_NO_VERSION, LASTING].contains(tick));
         let least = if self.versions.is_empty() { unix_s } else { 0 };
-        let next = ticks.fold(self.last_version_tick(), u64::max).saturating_add(1);
-        // However many there are, they must not take it past a removal that is made now.
+        let last = ticks.fold(self.last_version_tick().max(departures.after_tick), u64::max);
+        let next = last.saturating_add(departures.dated.clamp(1, MAX_SAME_SECOND));
+        // However many are forgotten, they must not take it past a removal that is made now.
         let room = unix_s.saturating_add(REMOVAL_SPREADS_S).saturating_sub(next);
-        (next + self.count_undated_removals(spent).min(room)).max(least)
+        (next + (departures.undated * TICKS_PER_FORGOTTEN).min(room)).max(least)
     }
 
     /// Says that the version with this tick holds the attachments that are on the board now, and no others.
-    pub fn holding_from(&self, tick: u64, spent: &Set<BlobId>) -> Catalogue {
+    fn holding_from(&self, tick: u64, spent: &Set<BlobId>) -> Catalogue {
         let last_explicit = self.explicit_ticks().last().copied().unwrap_or(0);
         let noted = self.notes().map(|(blob, known)| {
             let mut ticks = known.clone();
@@ -109,6 +135,7 @@ impl Catalogue {
     /// Moves each removal behind the versions whose makers did not know of it, and each addition ahead of those that name it.
     pub fn mended(mut self) -> Catalogue {
         self.honour_marks();
+        self.honour_departures();
         let explicit = self.explicit_ticks();
         for ticks in self.attachments.values_mut().filter(|ticks| ticks.is_removed()) {
             let last = explicit.range(..=ticks.absent_after().unwrap_or(u64::MAX)).next_back();
@@ -194,7 +221,7 @@ impl Catalogue {
 
     /// Those of the versions whose makers have named the removals that they knew of.
     fn explicit_ticks(&self) -> BTreeSet<u64> {
-        self.versions.values().filter(|it| it.id.0.ends_with(&NAMES_REMOVALS)).map(|it| it.tick).collect()
+        self.versions.values().filter(|it| it.id.names_removals()).map(|it| it.tick).collect()
     }
 }
 
@@ -219,6 +246,9 @@ mod tests {
     fn forgotten_removals_take_no_version_past_a_removal_that_is_made_with_it() {
         let spent = Set::from_iter((0..200).map(|number| BlobId::Long([number; 32])));
         let (catalogue, blob) = (Catalogue::default(), BlobId::Long([255; 32]));
-        assert!(catalogue.next_tick(10, &spent) <= catalogue.removing(blob, 10).attachments[&blob].removed);
+        assert!(
+            catalogue.holding(&[], 10, &spent).tick
+                <= catalogue.removing(blob, 10).attachments[&blob].removed
+        );
     }
 }

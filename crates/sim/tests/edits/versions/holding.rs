@@ -136,7 +136,7 @@ fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() 
 
 #[test]
 fn so_it_does_among_thousands_of_strings_that_look_like_ids() {
-    name_early(|photo| format!("{}{photo}", super::released::checksums(4_000)));
+    name_early(|photo| format!("{}{photo}", super::released::checksums(40_000)));
 }
 
 fn name_early(spell: fn(BlobId) -> String) {

@@ -150,36 +150,88 @@ fn a_version_that_was_made_offline_gets_back_an_attachment_that_a_snapshot_has_r
 
 #[test]
 fn so_it_does_if_its_maker_loads_that_snapshot() {
-    assert_late_version_outlasts_a_newcomer(|_, _, _| {}, |_, _, _| {});
+    assert_late_version_outlasts_a_newcomer(Steps::default());
 }
 
 #[test]
 fn so_it_does_although_a_newcomer_has_saved_a_version_since() {
-    assert_late_version_outlasts_a_newcomer(|_, _, _| {}, save_one);
+    assert_late_version_outlasts_a_newcomer(Steps { newcomer: Some(save_one), ..Steps::default() });
 }
 
 #[test]
-#[should_panic(expected = "the photo is erased")]
 fn so_it_does_if_its_maker_knew_of_another_removal_that_the_snapshot_has_forgotten() {
     let discard_a_draft = |world: &mut World, ann, group| {
         let draft = add_attachment(world, ann, group, 500);
         remove_attachment(world, ann, group, draft);
     };
-    assert_late_version_outlasts_a_newcomer(discard_a_draft, save_one);
+    assert_late_version_outlasts_a_newcomer(Steps {
+        before: Some(discard_a_draft),
+        newcomer: Some(save_one),
+        meanwhile: None,
+    });
+}
+
+#[test]
+fn so_it_does_if_the_last_version_that_its_maker_knew_is_deleted() {
+    let steps = Steps { before: Some(save_one), meanwhile: Some(delete_the_last), newcomer: Some(save_one) };
+    assert_late_version_outlasts_a_newcomer(steps);
+}
+
+#[test]
+fn so_it_does_if_the_first_version_without_the_attachment_is_deleted() {
+    let save_and_delete = |world: &mut World, ann, group| {
+        save_one(world, ann, group);
+        delete_the_last(world, ann, group);
+    };
+    assert_late_version_outlasts_a_newcomer(Steps {
+        before: None,
+        meanwhile: Some(save_and_delete),
+        newcomer: Some(save_one),
+    });
+}
+
+#[test]
+fn a_late_version_takes_no_attachment_from_one_whose_maker_has_missed_it() {
+    let (mut world, [ann, bob], group) = scene();
+    let [draft, photo] = [500, 1_000].map(|bytes| add_attachment(&mut world, ann, group, bytes));
+    world.settle();
+    sync(&mut world, bob, group);
+    world.isolate(bob);
+    world.act(bob, |core| core.remove_attachment(group.first_board(), photo)).unwrap();
+    let late = super::answer(&mut world, bob, |core| core.save_version(group.into(), "late")).unwrap();
+    world.run_for(ms(5_000));
+    remove_attachment(&mut world, ann, group, draft);
+    let timely = save(&mut world, ann, group).unwrap();
+    world.settle();
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!([draft, photo].map(|blob| relays_with(&mut world, group, blob)), [5, 5], "a file is erased");
+    assert_eq!(disclosures(&mut world, ann, group, photo, [late, timely]), [false, true]);
+}
+
+type Step = Option<fn(&mut World, Dev, GroupId)>;
+
+/// What the admin does before the late version is made and while it is on its way, and what the newcomer does.
+#[derive(Default)]
+struct Steps {
+    before: Step,
+    meanwhile: Step,
+    newcomer: Step,
+}
+
+fn delete_the_last(world: &mut World, admin: Dev, group: GroupId) {
+    let last = super::list(world, admin, group).pop().unwrap().id;
+    world.act(admin, |core| core.delete_version(group.into(), last)).unwrap();
 }
 
 fn save_one(world: &mut World, maker: Dev, group: GroupId) {
     save(world, maker, group).unwrap();
 }
 
-fn assert_late_version_outlasts_a_newcomer(
-    admin_before: fn(&mut World, Dev, GroupId),
-    newcomer: fn(&mut World, Dev, GroupId),
-) {
+fn assert_late_version_outlasts_a_newcomer(steps: Steps) {
     let (mut world, [ann, _], group) = scene();
     let cy = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
     save(&mut world, ann, group).unwrap();
-    admin_before(&mut world, ann, group);
+    steps.before.inspect(|step| step(&mut world, ann, group));
     let photo = add_attachment(&mut world, ann, group, 1_000);
     world.settle();
     sync(&mut world, cy, group);
@@ -187,9 +239,10 @@ fn assert_late_version_outlasts_a_newcomer(
     world.expect_late_versions();
     let late = super::answer(&mut world, cy, |core| core.save_version(group.into(), "late")).unwrap();
     remove_attachment(&mut world, ann, group, photo);
+    steps.meanwhile.inspect(|step| step(&mut world, ann, group));
     snapshot(&mut world, ann, group);
     let guest = crate::add_member(&mut world, ann, group, 3, tessellate_device::membership::Role::Editor);
-    newcomer(&mut world, guest, group);
+    steps.newcomer.inspect(|step| step(&mut world, guest, group));
     world.heal();
     world.run_for(ms(400_000));
     (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
@@ -217,9 +270,7 @@ fn a_second_restore_undoes_a_removal_that_has_raced_the_first() {
     assert_eq!(read_attachment(&mut world, guest, group, photo), Ok(1_000));
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the photo is erased")]
 fn a_late_version_between_two_removals_of_one_second_keeps_the_second_file() {
     // Some of these put both removals in one second.
     [0, 250, 500, 750].into_iter().for_each(|phase| save_between_removals(phase, 0));
