@@ -14,7 +14,7 @@ import { World, eventually } from './support/world.js';
 const [world, line] = [await World.start(), new Line()];
 const federation = await line.reroute(world.cluster.federation);
 const open = (name: string) => Tessellate.open({ federation, name: join(world.folder, name) });
-const holds = (check: () => unknown) => eventually(() => Promise.resolve(assert.ok(check())));
+const holds = (check: () => unknown) => eventually(() => Promise.resolve(assert.ok(check(), String(check))));
 const pageOf = (doc: Y.Doc) => doc.getMap().get('page') as Y.Doc;
 
 const [ann, first] = await Promise.all([open('ann'), open('bob')]);

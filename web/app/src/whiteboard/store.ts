@@ -223,7 +223,7 @@ export class ShapeStore {
   }
 
   private readonly noteDeletion = (_: unknown, transaction: Y.Transaction) => {
-    const { origin } = transaction;
+    const origin: unknown = transaction.origin;
     if (origin === this.history) this.deletions.signRedone(transaction);
     this.isSettlingDue ||= origin === this || origin === this.history;
   };
