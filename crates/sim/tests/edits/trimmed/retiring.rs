@@ -1,6 +1,6 @@
 //! Each crash of a node adds a log to a board. Snapshots retire those, so that nothing that devices hear grows with them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -345,4 +345,42 @@ fn reopen_after_a_snapshot_with_a_removed_writers(value: &str) {
     world.settle();
     let republished = count_events(&world, bob, |event| matches!(event, Event::Republished { .. }));
     assert_eq!(republished, 0, "he has published it again");
+}
+
+/// A share does not build on a snapshot that is only proposed, so its list of retired logs is another.
+#[test]
+#[should_panic(expected = "it looks for a mark that its snapshot lacks")]
+fn a_newcomer_is_told_of_no_mark_that_only_a_hidden_snapshot_has() {
+    let mut world = world(1, |_| {});
+    world.device_config.retire_after_logs = 0;
+    let ([ann, bob], group) = team(&mut world);
+    let proposal = Rc::new(RefCell::new(None));
+    let withheld = proposal.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::ToDevice(ToDevice::SnapshotWanted { confirm: Some(_), .. }) => {
+            if packet.to == ann.into() {
+                withheld.borrow_mut().get_or_insert_with(|| packet.clone());
+            }
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    _ = ["draft", "final"].map(|text| world.set(bob, group, "note", text));
+    snapshot(&mut world, bob, group);
+    world.kill(bob);
+    world.set(ann, group, "later", "1");
+    world.run_for(ms(1_000));
+    let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    world.stop_tampering();
+    world.inject(proposal.take().unwrap());
+    world.run_for(Duration::from_secs(40));
+    pass_hours(&mut world, 25);
+    assert!(trimmed_at(&mut world, relay(3), group) > 0, "the earlier snapshot is not confirmed");
+
+    world.open(newcomer, group);
+    world.run_for(Duration::from_secs(20));
+    let loads = count_events(&world, newcomer, |event| matches!(event, Event::SnapshotMerged { .. }));
+    assert_eq!(loads, 1, "it looks for a mark that its snapshot lacks");
+    let status = world.device(newcomer).board_status(group.first_board());
+    assert!(status.is_caught_up && status.is_synced);
 }
