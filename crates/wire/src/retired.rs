@@ -60,7 +60,16 @@ impl Retired {
     /// The list as it was at its last mark before which every log's entry passes the test.
     pub fn prefix_where(&self, test: impl Fn(LogId, Head) -> bool) -> Retired {
         let passed = self.0.iter().take_while(|entry| is_mark(entry) || test(entry.0, entry.1)).count();
-        Retired(self.0[..self.0[..passed].iter().rposition(is_mark).map_or(0, |last| last + 1)].to_vec())
+        self.marked_within(passed)
+    }
+
+    /// The list as it was at the last mark that both have.
+    pub fn shared_with(&self, other: &Retired) -> Retired {
+        self.marked_within(self.0.iter().zip(&other.0).take_while(|(own, other)| own == other).count())
+    }
+
+    fn marked_within(&self, entries: usize) -> Retired {
+        Retired(self.0[..self.0[..entries].iter().rposition(is_mark).map_or(0, |last| last + 1)].to_vec())
     }
 }
 

@@ -40,7 +40,8 @@ impl<S: Store> Shared<S> {
         heads.into_iter().filter(|(log, _)| named.contains_key(log)).chain(erased.mark()).collect()
     }
 
-    /// As much of a standing snapshot's list as has been erased. A reader that lacks its mark needs that snapshot.
+    /// As much of a standing snapshot's list as has been erased. A reader that lacks its mark needs that snapshot,
+    /// so the list goes only as far as those of the snapshots that newcomers get in its place.
     pub(super) fn erased_logs(&self, board: BoardId, logs: &[LogSpan], snapshots: &Snapshots) -> Retired {
         let marked = snapshots.standing().filter(|one| mark_in(&one.notice.covers).is_some());
         let newest = marked.max_by_key(|one| one.notice.round());
@@ -48,7 +49,13 @@ impl<S: Store> Shared<S> {
             return Retired::default();
         };
         let bases: BTreeMap<LogId, u64> = logs.iter().map(|span| (span.log, span.base.position)).collect();
-        retired.prefix_where(|log, head| bases.get(&log).is_some_and(|base| *base >= head.position))
+        let erased =
+            retired.prefix_where(|log, head| bases.get(&log).is_some_and(|base| *base >= head.position));
+        let ahead = snapshots.standing().filter(|one| snapshots.is_ahead_of_round(one));
+        let starts = snapshots.presented(logs).into_iter().chain(ahead);
+        starts.fold(erased, |erased, start| {
+            self.retired_by(board, &start.notice).map(|list| erased.shared_with(&list)).unwrap_or_default()
+        })
     }
 
     /// `None` if the notice has no mark, or its list has yet to arrive.

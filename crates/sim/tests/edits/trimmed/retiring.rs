@@ -349,7 +349,6 @@ fn reopen_after_a_snapshot_with_a_removed_writers(value: &str) {
 
 /// A share does not build on a snapshot that is only proposed, so its list of retired logs is another.
 #[test]
-#[should_panic(expected = "it looks for a mark that its snapshot lacks")]
 fn a_newcomer_is_told_of_no_mark_that_only_a_hidden_snapshot_has() {
     let mut world = world(1, |_| {});
     world.device_config.retire_after_logs = 0;
