@@ -13,7 +13,7 @@ use crate::liars::{logs_at, show};
 use crate::snapshots::{ask_for_snapshot, write};
 use crate::stories::tell_stories;
 use crate::synced::has_when_synced;
-use crate::trimmed::{snapshot, world};
+use crate::trimmed::{pass_hours, snapshot, world};
 use crate::{add_member, message_to, meter, move_to, pin, relay_of, team};
 
 #[track_caller]
@@ -167,4 +167,32 @@ fn a_reader_stays_at_the_relay_where_it_gets_back_a_retired_log() {
     let has_left = |world: &mut World| relay_of(world, reader) != Some(relay(1));
     assert!(!world.run_within(Duration::from_secs(10), has_left), "it blames the relay");
     assert!(world.device(reader).board_status(group.first_board()).is_synced);
+}
+
+/// The fold for a share starts from the snapshot, also in a log of which the device had to read the end again.
+#[test]
+#[should_panic(expected = "has an outcome")]
+fn a_share_ends_although_a_lie_has_contradicted_a_log_in_the_same_session() {
+    let mut world = world(1, |_| {});
+    let ([ann, bob], group) = team(&mut world);
+    snapshot(&mut world, bob, group);
+    pass_hours(&mut world, 25);
+    snapshot(&mut world, bob, group);
+    let edits = ["draft", "final"].map(|text| world.set(bob, group, "note", text));
+    world.run_until("they are saved", |world| world.is_saved(edits[1]));
+    let (log, head) =
+        logs_at(&mut world, relay(1), group).into_iter().find(|(log, _)| log.relay == relay(1)).unwrap();
+    world.run_for(ms(100));
+    let mut has_lied = false;
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, .. }) = &mut packet.message
+            && packet.to == ann.into()
+            && !std::mem::replace(&mut has_lied, true)
+        {
+            heads.iter_mut().filter(|it| **it == (log, head)).for_each(|(_, head)| head.hash = Hash([7; 32]));
+        }
+        Fate::Deliver
+    });
+    add_member(&mut world, ann, group, 2, Role::Viewer);
 }
