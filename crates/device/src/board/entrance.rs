@@ -80,13 +80,13 @@ fn entrances(covers: &Heads, trimmed: &Heads, feed: &Feed) -> Vec<Entrance> {
     let mut all: Vec<Entrance> = (covers.iter())
         .map(|&(story, head)| Entrance { story, log: renaming.of(story), head })
         .filter(|it| it.head.position > 0)
-        .filter(|it| !feed.contradicted.contains(&it.log) || trimmed.contains(&(it.log, it.head)))
+        .filter(|it| !feed.may_tell_another_story(it.log, it.head) || trimmed.contains(&(it.log, it.head)))
         .collect();
     for &(log, head) in trimmed {
         let leads_in = |it: &Entrance| it.log == log && (it.head == head || it.head.position > head.position);
         let by_name = || {
             let end = head_of(covers, log);
-            (end.position > head.position && !feed.contradicted.contains(&log)).then_some((log, end))
+            (end.position > head.position && !feed.may_tell_another_story(log, end)).then_some((log, end))
         };
         if !all.iter().any(leads_in)
             && let Some((story, head)) = story_ending_at(covers, log, head).zip(Some(head)).or_else(by_name)

@@ -48,7 +48,7 @@ pub(crate) struct Feed {
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
     /// The logs that they were in.
-    pub contradicted: Set<LogId>,
+    contradicted: Set<LogId>,
     /// Where the last page of this session ended, in each log that it had.
     paged_to: Heads,
 }
@@ -121,6 +121,14 @@ impl Feed {
     /// Whether the device has read all that its relay has spoken of.
     pub fn is_caught_up(&self) -> bool {
         self.is_subscribed() && !self.is_behind()
+    }
+
+    /// Whether the relay's log may not lead through a head that others have under its name. A contradiction suggests
+    /// that only until the device has read so far again, unless the relay has two stories of it.
+    pub fn may_tell_another_story(&self, log: LogId, head: Head) -> bool {
+        let has_stories =
+            || self.target.iter().flatten().any(|(it, _)| it.is_branch() && it.is_family_of(log));
+        self.contradicted.contains(&log) && (!self.cursor.relation(log, head).is_covered() || has_stories())
     }
 
     /// The caller renames the places that it holds.

@@ -171,7 +171,6 @@ fn a_reader_stays_at_the_relay_where_it_gets_back_a_retired_log() {
 
 /// The fold for a share starts from the snapshot, also in a log of which the device had to read the end again.
 #[test]
-#[should_panic(expected = "has an outcome")]
 fn a_share_ends_although_a_lie_has_contradicted_a_log_in_the_same_session() {
     let mut world = world(1, |_| {});
     let ([ann, bob], group) = team(&mut world);
