@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tessellate_device::Event;
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, Fate, World, ms};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{GroupId, Topic};
 
@@ -142,4 +142,37 @@ fn large_edits_that_arrive_quickly_cost_no_rounds_of_witnesses() {
         world.run_for(ms(500));
     }
     assert!(questions.get() <= 2, "{questions:?}");
+}
+
+#[test]
+#[should_panic(expected = "it is synced without the edits")]
+fn a_reader_that_was_behind_is_not_synced_by_its_relay_taking_back_what_it_said() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(ms(5_000));
+    world.distrust(relay(1));
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Run { run, .. }) if run.after.position == 0 => Fate::Drop,
+        Some(ToDevice::Page { .. } | ToDevice::Witness(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    for key in ["first", "second"] {
+        let edit = world.set(ann, group, key, "1");
+        world.run_until("it is saved", |world| world.is_saved(edit));
+    }
+    world.run_until("he knows that he is behind", |world| !is_synced(world, bob, group));
+    let (topic, epoch) = (Topic::of_group(group), world.group(bob, group).map(|info| info.epoch));
+    let (heads, trimmed, snapshots, retained, is_fetching) = Default::default();
+    let message =
+        Message::ToDevice(ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained, is_fetching });
+    world.inject(Packet {
+        from: world.federation().owner(relay(1), group.shard()).into(),
+        to: bob.into(),
+        message,
+    });
+    world.run_for(ms(200));
+    assert!(!is_synced(&world, bob, group), "it is synced without the edits");
+    world.stop_tampering();
+    world.run_until("he is synced", |world| is_synced(world, bob, group));
+    assert!(world.board(bob, group).contains_key("second"));
 }
