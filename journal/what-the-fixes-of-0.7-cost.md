@@ -1,6 +1,6 @@
 # What the fixes of 0.7 cost
 
-**On a calm day edits cost about the same as in 0.6.0, but a change takes 1.1 s in place of 0.8, and 5 s in place of 1.3 at p99. In a burst of changes, relays use about 40% more CPU, and edits are seen later.**
+**On a calm day edits cost about the same as in 0.6.0, but a change takes 1.1 s in place of 0.8, and 5 s in place of 1.3 at p99, which is [an add that waits for a writer](#which-changes-are-slower). In a burst of changes, relays use about 40% more CPU, and edits are seen later.**
 
 ## Method
 
@@ -40,7 +40,21 @@ Both commits saved 12,400 to 12,640 edits a second, and committed 255 to 301 cha
 | **A join, median in s** | 0.94, 0.87, 0.89 | 1.20, 1.22, 1.28 |
 
 In the quiet runs an edit takes 1 to 3% more CPU, which is about as much as the two quiet old runs differ. A change's p99 rests on the three or so slowest of a run.
-The likely cause of the slower changes is that [a share now syncs first and never skips its snapshot](presenting-snapshots.md), but we did not measure that fix by itself.
+
+### Which changes are slower
+
+Only adds are, since [a share now syncs first and never skips its snapshot](presenting-snapshots.md). We played 120 small teams with 350 edits a second and 200 changes a minute for 40 s, once on each commit, and read each change from the lab's history. The new code was a308da35 as a debug build, on a shared machine.
+
+| Devices | | 0.6.0 | New |
+|---|---|---|---|
+| A tenth of the boards full, the rest [light](../docs/lab.md) | A rotation or removal, median in s | 0.6 | 0.7 |
+| | An add, median and slowest in s | 0.8, 1.6 | 1.2, 5.2 |
+| | All changes, p99 in s | 1.1 | 4.9 |
+| All boards full | An add, median and slowest in s | 0.8, 1.9 | 1.2, 2.3 |
+| | All changes, p99 in s | 1.9 | 2.2 |
+
+**The 5 s come from the lab's light devices.** The four adds of over 4 s were all on boards whose writers were light. Such a device confirms no snapshot, so the admin waits its 3 s for a second writer, as it does for one who is offline. Release 0.6.0 did not read a board that the admin had never opened, which was a leak.
+With full devices the same adds took 1.9 to 2.3 s. So an add costs 0.4 s more, and 3 s on top if the board has deleted content and its other writers are all away.
 
 ## `burst`
 

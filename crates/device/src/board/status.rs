@@ -5,7 +5,7 @@ use tessellate_wire::Time;
 use super::Board;
 use super::timers::LAG_BORNE_FOR;
 use crate::context::{Context, Core};
-use crate::{BoardStatus, Document, Event, Store};
+use crate::{BoardStatus, Document, Store};
 
 /// Whether the device knows of records that it has yet to merge.
 #[derive(Default, Clone, Copy, PartialEq)]
@@ -109,14 +109,10 @@ impl<D: Document> Board<D> {
             }
         } else if self.feed.is_subscribed() && std::mem::take(&mut self.lag) == Lag::Lasting && self.is_synced
         {
-            if self.is_settled(core) {
-                core.context.emit(Event::Synced { board: self.id });
-            } else {
-                // A record that is read may still await its verdict, as a removed writer's does.
-                self.is_synced = false;
-                self.witnesses.resync_at_same_relay();
-                core.context.agenda.touch(self.feed.topic);
-            }
+            // A record that is read may still await its verdict, and the relay may only have taken back what it said.
+            self.is_synced = false;
+            self.witnesses.resync_at_same_relay();
+            core.context.agenda.touch(self.feed.topic);
         }
     }
 

@@ -145,7 +145,6 @@ fn large_edits_that_arrive_quickly_cost_no_rounds_of_witnesses() {
 }
 
 #[test]
-#[should_panic(expected = "it is synced without the edits")]
 fn a_reader_that_was_behind_is_not_synced_by_its_relay_taking_back_what_it_said() {
     let mut world = World::new(4);
     let ([ann, bob], group) = team(&mut world);
