@@ -27,7 +27,7 @@ Four of 400 histories of the app's store doubled letters with the first form, an
 - A second restore of one version works among the first's copies, so its own cannot lie beside their originals. The app notes those by comparing the text with the version. Two such restores at once still double their letters.
 - The app marks the restore as its own transaction, and Yjs then kept its cached positions, so the next keystroke split an emoji.
 
-One of 60 histories with Tiptap's binding, seed 54, shows words in another order after the undo of a restore. That is a fault of Yjs's undo, which needs no restore: delete "abcd" from a nested text, undo, make it "abXcdZ", delete the text and undo, and it reads "abZXcd". With copies at the start of their gap those 60 passed, so their new place may meet it more often.
+One of 60 histories with Tiptap's binding, seed 54, shows words in another order after the undo of a restore. That is a fault of Yjs's undo, which needs no restore: delete "abcd" from a nested text, undo, make it "abXcdZ", delete the text and undo, and it reads "abZXcd". With copies at the start of their gap those 60 passed, so their new place may meet it more often. The provider has since [mended that](bugs/undo-misplaces-nested-words.md).
 
 ## What a tester broke
 

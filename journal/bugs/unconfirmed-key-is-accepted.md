@@ -23,3 +23,5 @@ It also took one just after `open()`. The call now waits for the directory if th
 `client.recoveryKey` also went on offering a new user's first key, if its replacement had ended after the page had closed. The core no longer gives a key that is replaced.
 
 **Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that never took over is refused just after open()" and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.
+
+The app refused such a key only at its second step, after it had shown a new one. `nextRecoveryKey` now asks the directory too, for up to 5 s, and only about a key that the device does not know. `such a key gets no successor` shows it.

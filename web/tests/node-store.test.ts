@@ -190,6 +190,16 @@ test('a key that never took over is refused just after open()', async () => {
   assert.match(printed.join(), /not the user's current one/);
 });
 
+test('such a key gets no successor', async () => {
+  const printed = await output(`
+    const client = await open('no-successor');
+    await client.published();
+    const next = await client.nextRecoveryKey(client.recoveryKey);
+    console.log(await client.nextRecoveryKey(next).catch((error) => error.message));
+    await client.close();`);
+  assert.match(printed.join(), /one before has not happened/);
+});
+
 test('signOut() erases its own folder, wherever the process has gone', async () => {
   const printed = await output(`
     import { existsSync, mkdirSync } from 'node:fs';

@@ -83,6 +83,4 @@ async function playHistory(seed: number): Promise<void> {
 test('open Tiptap editors show each restored version, and what was there before once that is undone', () =>
   playSeeds(SEEDS, playHistory));
 
-test('a second undone restore keeps the order of words', { todo: 'a known issue of Yjs’s undo' }, () =>
-  playHistory(54),
-);
+test('a second undone restore keeps the order of words', () => playHistory(54));

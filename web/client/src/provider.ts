@@ -10,6 +10,7 @@ import { Courier } from './courier.js';
 import { TessellateError, errorOf } from './errors.js';
 import { mendRootNames } from './half-keys.js';
 import { platform } from './platform/index.js';
+import { prepareUndo } from './preparing-undo.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { StrandedSubdocuments, type Subdocuments, watchersOf } from './subdocuments.js';
@@ -104,6 +105,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.board = client.board(board);
     giveOwnClientId(doc, awareness);
     mendRootNames(doc);
+    doc.on('beforeTransaction', prepareUndo);
     const handleError = (error: Error) => this.emit('error', [error]);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
