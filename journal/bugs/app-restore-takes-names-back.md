@@ -8,4 +8,9 @@
 
 **Test.** `a restore keeps the name of a member who joined later`, in Chromium.
 
-**Still open.** An editor who has never opened the board has no name in it.
+## What nobody else can know
+
+An editor whom the command line has added has no name until it opens the board, since only its own browser knows that name. `an editor whom the command line has added has its name at once` is expected to fail.
+Its list of boards could set the name, at the cost of an epoch and of reading each group's roster. That was not built, and would not help while that user is away.
+
+A browser that signs out offline sends nothing and erases its keys. To every other device it is the same as one that stays offline, so no list can tell them apart, and no test can ask for that.

@@ -14,3 +14,6 @@ A model tester showed that a later edit can give a lost mark an effect, so the p
 **Test.** "neither a cached copy nor a restore makes Yjs delete formats" and "a viewer may load a cached copy before it has a provider" in `web/tests/documents.test.ts`.
 
 **Cost.** Such a viewer's page builds the board once more at each catch-up, and up to once a second while others write.
+
+**Still open.** If such a mark has gained its effect before the copy is loaded, the document is the same, byte for byte, as one in which the viewer has taken that format off. So it is refused, and no rule could spare one without hiding the other's refusal.
+`if the mark has had that effect before` is expected to fail. An app avoids it by making the provider before it loads the copy.

@@ -24,7 +24,7 @@ Withholding them would have hidden restored text, and refused the undo. All 15 h
 | Fill documents afresh, as after [rivals](signing-twice.md) | Every later edit in that text would need it again. |
 | Mend the stored copy | Pieces of a block would be mended or not by what else had arrived, and then be rivals. |
 
-**Limit.** Only what passes the gate is mended. The author's own document has merged the item as it wrote it, so its place there can differ through an insertion at the same spot at the same time, until the board is next opened with an empty document.
+**Limit.** Only what passes the gate is mended. The author's own document has merged the item as it wrote it, so its place there can differ through an insertion at the same spot at the same time, until the board is next opened with an empty document. `the author of a crafted update sees the order that members see` shows that with four letters, and is expected to fail.
 We believed that this was all. But a document that the app fills by itself has the unmended item too, and can differ with no concurrent edit, each time it is loaded. It now [gets a reset](loaded-undo-shows-other-order.md).
 
 **Checked.** With the core between them, the same 6,000 histories all ended alike, and no edit was refused. Yjs and `yrs` gave the same text for 90,000 crafted sequences.

@@ -27,6 +27,6 @@ We looked for a way round it, and found none short of a new interface. The loop 
 We looked once more just before the release, and built none of these. No newer `yrs` had appeared. By its source the loop compares a count of letters with a length in bytes, so any letter outside ASCII should do if another item follows it.
 
 We then wrote [the patch for `yrs`](merge-k22-text-in-array-hangs.patch). With it a program reads such a root as a list of letters, by `iter` and by `to_json`. Ending the loop is not enough, since `to_json` then panics at the count.
-An app can apply it through `[patch.crates-io]`. The SDK cannot do that for it, so the bug stays open until `yrs` has such a change.
+An app can apply it through `[patch.crates-io]`. The SDK cannot do that for it, so the bug stays open until `yrs` has such a change. A last look before the release still found 0.28.2. The loop calls nothing of ours, so no guard can end it.
 
 **Test.** `text_in_an_array_is_refused_and_where_it_is_saved_not_shown` in `crates/sim/tests/edits/odd_updates.rs`.

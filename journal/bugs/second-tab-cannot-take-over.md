@@ -20,6 +20,6 @@
 If that fails, it keeps a second worker loaded. It also no longer ends its last one at a freeze, since [another tab can have that done](frozen-worker-holds-the-store.md) when it needs the store.
 
 **What is left.** If that one fails or is deposed too while the server is away, the tab cannot run the device. A browser has no other way to make a worker, and the bindings allow one instance in each.
-A test that made the last worker fail hung, for a reason that was not traced, and was not kept. A script that a bundler has split was not tested.
+`nor does it need the server for that` makes the last worker fail, and is expected to fail. A script that a bundler has split was not tested.
 
 **Tests.** The two in `web/tests/tabs.test.ts` that end in "without the app's server". Two older ones there counted a page's workers to find the host, and now ask whether its one worker runs the device.

@@ -1,5 +1,6 @@
 // The app does what its pages say, and says what it does not do.
 
+import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
 
 import { dropFile, newBoard, pasteNoise, press } from './support/canvas.js';
@@ -103,3 +104,31 @@ test('an image that has not loaded is not cut, and a version that has not says w
   await bo.click('History');
   await bo.sees(/^This version will show once there is a connection/);
 });
+
+test(
+  'an editor whom the command line has added has its name at once',
+  { todo: 'a known issue' },
+  async () => {
+    const [ada, bo, admin] = await Promise.all([
+      arrive(world, 'Ada'),
+      arrive(world, 'Bo'),
+      world.nativeUser('admin'),
+    ]);
+    const users: string[] = [];
+    for (const person of [ada, bo]) {
+      await person.createBoard('Own');
+      await person.click('Share');
+      users.push((await person.page.locator('li code[title]').first().getAttribute('title')) ?? '');
+      await person.click('Close');
+      await goHome(person);
+    }
+    const group = await admin.command('group', 'create', '--title', 'Plan');
+    await admin.command('group', 'add', group, ...users);
+    await bo.sees('Plan');
+    await ada.page.getByText('Plan', { exact: true }).click();
+    await ada.sees('Saved');
+    await ada.click('Share');
+    const row = ada.page.locator('li', { has: ada.page.getByTitle(users[1] ?? '') });
+    assert.equal(await row.locator('bdi').textContent(), 'Bo');
+  },
+);

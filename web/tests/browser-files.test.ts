@@ -4,11 +4,21 @@ import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { rmSync } from 'node:fs';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 
 import type { Page } from 'playwright-core';
 
 import { filesWith, leavesFiles } from './support/files.js';
-import { buildHarness, createBoard, invite, newUser, resume, save, shows } from './support/harness.js';
+import {
+  buildHarness,
+  createBoard,
+  invite,
+  newUser,
+  resume,
+  save,
+  shows,
+  userWithQuota,
+} from './support/harness.js';
 import { World, becomes, eventually, openTab } from './support/world.js';
 
 const world = await World.start();
@@ -243,3 +253,25 @@ test('a board and an attachment whose files the browser has lost are fetched aga
   await resume(page, board);
   await hasAll();
 });
+
+test(
+  'a cleared board leaves the files of a store that is too full to copy',
+  { todo: 'a known issue' },
+  async () => {
+    const [user, secret] = [await userWithQuota(world, root, 4 << 20), randomBytes(12).toString('base64')];
+    const board = await createBoard(user);
+    await save(user.page, 'first', secret);
+    await user.page.evaluate(async (board) => {
+      await provider.board.delete();
+      lib.open(await client.createBoard());
+      for (let key = 0; key < 50; key++) {
+        map.set(String(key), crypto.getRandomValues(new Uint8Array(30_000)));
+        await provider.whenSaved();
+      }
+      // It says that the files may still hold the board.
+      await client.board(board).clear().catch(() => undefined);
+    }, board);
+    await sleep(5000);
+    assert.deepEqual(filesWith(world, secret), []);
+  },
+);

@@ -93,6 +93,31 @@ test('such a viewer is reset once a mark that Yjs took for redundant has an effe
   await becomes(bo.page, () => provider.status, 'disconnected');
 });
 
+test(
+  'nor is it told `refused` if the mark has had that effect before',
+  { todo: 'a known issue' },
+  async () => {
+    const [[ada, bo], cached] = [await pair(world, root, 'viewer'), boldTwice()];
+    const [tidied, other] = [new Y.Doc(), new Y.Doc()];
+    tidied.getText();
+    for (const doc of [tidied, other]) Y.applyUpdate(doc, Uint8Array.from(cached));
+    other.transact((transaction) => {
+      for (let item = other.get('')._start; item; item = item.right)
+        if (!item.countable && !Y.getItem(tidied.store, item.id).deleted) item.delete(transaction);
+    });
+    const unbolded = [...Y.encodeStateAsUpdate(other)];
+    await ada.page.evaluate((update) => lib.Y.applyUpdate(provider.doc, Uint8Array.from(update)), unbolded);
+    await becomes(bo.page, () => provider.doc.getText().toJSON(), 'draft plan');
+    await bo.page.evaluate((cached) => {
+      const doc = new lib.Y.Doc();
+      doc.getText();
+      lib.Y.applyUpdate(doc, Uint8Array.from(cached));
+      lib.open(provider.board.id, doc);
+    }, cached);
+    await assert.doesNotReject(bo.page.evaluate(() => provider.whenSaved()));
+  },
+);
+
 test('neither a cached copy nor a restore makes Yjs delete formats', async () => {
   const origins = await (
     await alone()

@@ -92,3 +92,25 @@ test(
     await assert.doesNotReject(new TessellateProvider(client, first.board.id, copy).whenSaved());
   },
 );
+
+test(
+  'the author of a crafted update sees the order that members see',
+  { todo: 'a known issue' },
+  async () => {
+    const [provider, copy] = [
+      new TessellateProvider(client, await client.createBoard(), new Y.Doc()),
+      new Y.Doc(),
+    ];
+    // After "ab", two letters that each name the start of the text and "b" as their neighbours.
+    for (const update of [
+      [1, 1, 1, 0, 4, 1, 0, 1, 97, 0],
+      [1, 1, 4, 0, 132, 1, 0, 1, 98, 0],
+      [1, 1, 8, 0, 68, 4, 0, 1, 99, 0],
+      [1, 1, 9, 0, 68, 4, 0, 1, 100, 0],
+    ])
+      Y.applyUpdate(provider.doc, Uint8Array.from(update));
+    await provider.whenSaved();
+    Y.applyUpdate(copy, await provider.board.export());
+    assert.equal(provider.doc.getText().toJSON(), copy.getText().toJSON());
+  },
+);

@@ -7,7 +7,7 @@ import { test } from 'node:test';
 
 import type { Page } from 'playwright-core';
 
-import { buildHarness, invite, newUser, shows } from './support/harness.js';
+import { buildHarness, invite, newUser, shows, startWatched } from './support/harness.js';
 import { ARCHIVES, BLOB_BYTES, type Facts, startStoredCluster, writeDatabase } from './support/stored.js';
 import { World, becomes, openTab } from './support/world.js';
 
@@ -68,3 +68,21 @@ for (const { archive, hasKey } of cases) {
     await hasAttachments(newcomer.page, facts);
   });
 }
+
+test(
+  'the upgrade of a store of release 0.4 loads no closed board',
+  { todo: 'a known issue' },
+  async (context) => {
+    const world = await World.startWith((relays) =>
+      startStoredCluster(relays, join(ARCHIVES, '0.4.0.tar.gz')),
+    );
+    context.after(() => world.stop());
+    const visitor = await world.visitor(await buildHarness(world));
+    const page = await openTab(visitor);
+    const { database } = JSON.parse(readFileSync(join(world.folder, 'facts.json'), 'utf8')) as Facts;
+    await writeDatabase(page, database);
+    visitor.line.cut();
+    const read = await startWatched({ ...visitor, page }, 'b');
+    assert.deepEqual(await read(), []);
+  },
+);

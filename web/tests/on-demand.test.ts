@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
 
-import { type User, buildHarness, newUser } from './support/harness.js';
+import { type User, buildHarness, newUser, startWatched } from './support/harness.js';
 import { IN_NODE, World, becomes } from './support/world.js';
 
 const world = await World.start();
@@ -25,29 +25,6 @@ async function storeBoards({ page, line }: User, count: number): Promise<string[
   }, count);
   line.cut();
   return boards;
-}
-
-/** Starts the device again. Returns a call that says of which groups its worker has read rows in this table. */
-async function startWatched({ context, page }: User, table: string) {
-  const spy = `{
-    globalThis.groupsRead = new Set();
-    const { getAll, getAllKeys } = IDBObjectStore.prototype;
-    for (const call of [getAll, getAllKeys]) IDBObjectStore.prototype[call.name] = function (...args) {
-      if (this.name === 'rows') getAllKeys.apply(this, args).onsuccess = ({ target }) => {
-        for (const key of target.result.map((key) => [...new Uint8Array(key)]))
-          if (key[0] === ${table.charCodeAt(0)})
-            groupsRead.add(key.slice(1, 33).map((byte) => byte.toString(16).padStart(2, '0')).join(''));
-      };
-      return call.apply(this, args);
-    };
-  }`;
-  await context.route('**/browser-*.js', async (route) => {
-    const response = await route.fetch();
-    await route.fulfill({ response, body: spy + (await response.text()) });
-  });
-  await page.reload();
-  await page.evaluate(() => lib.start());
-  return () => page.workers().at(-1)?.evaluate('[...groupsRead]');
 }
 
 if (!IN_NODE) {

@@ -423,9 +423,19 @@ test('nor what the app has restored after that', async () => {
   shows(FIRST);
 });
 
-test('nor does an Undo that crosses such a restore', { todo: 'a known issue' }, () =>
-  undoBesideAnotherProgram(false),
-);
+test('nor does an Undo that crosses such a restore', () => undoBesideAnotherProgram(false));
+
+test('nor one that crosses a restore of only the later of its words', { todo: 'a known issue' }, async () => {
+  const { all, ada, bo, save, restore, shows } = await withVersions();
+  ada.type(0, 2, '');
+  const shorter = await save(ada);
+  bo.type(0, FIRST.length, '');
+  ada.hear(bo);
+  await restore(ada, shorter, plainly);
+  bo.undo();
+  meet(all);
+  shows('😀cd');
+});
 
 async function playHistory(seed: number, apply = applyRestore): Promise<string[]> {
   const random = prng.create(seed + 1);

@@ -177,6 +177,17 @@ test('once that worker has failed, it starts another from the server', async () 
   await save(second, 'started', 'again');
 });
 
+test('nor does it need the server for that', { todo: 'a known issue' }, async () => {
+  const second = await tabWithItsLastWorker();
+  await failWorker(second);
+  const outcome = await second.evaluate(() => {
+    map.set('started', 'again');
+    const pause = new Promise((resolve) => setTimeout(resolve, 5000, 'it waits'));
+    return Promise.race([provider.whenSaved().then(() => 'saved'), pause]);
+  });
+  assert.equal(outcome, 'saved');
+});
+
 test('such a page has a worker in reserve', async () => {
   const visitor = await world.visitor(root);
   const page = await openTab(visitor);

@@ -20,6 +20,7 @@ import {
   without,
   wordsIn,
 } from './letter-runs';
+import { unknownTo } from './crossed-restores';
 import { keepTypedOrder } from './typed-order';
 
 type Entry = [
@@ -69,13 +70,8 @@ export function noteRestored(history: Y.UndoManager): void {
 
 /** For what an Undo has just copied. No restore that the document has can have reused those copies. */
 export function noteUndone(doc: Y.Doc, items: Copied[]): void {
-  if (items.some(({ content }) => content instanceof Y.ContentString)) {
-    const trusted = trustedRestores(doc);
-    // Nothing says what another program's restore has kept, so any copy may be among that.
-    const traceAll = (copies: Copy[]) => copies.flatMap(({ made }) => traceBack(made, copies));
-    for (const client of new Set(restoredCopies(doc).map(({ copy }) => copy.client)))
-      if (!trusted.has(client)) lookOverRestore(doc, [client], traceAll);
-  }
+  if (items.some(({ content }) => content instanceof Y.ContentString))
+    lookOverOthers(doc, untrustedRestores(doc));
   noteCopies(doc, items);
   doc.transact((transaction) => placeUndoneWords(transaction, items));
 }
@@ -135,6 +131,27 @@ export function noteRestore(transaction: Y.Transaction): void {
 }
 
 const trustedRestores = (doc: Y.Doc): Set<number> => new Set(numbersIn<[number]>(doc, 'words', 1).flat());
+
+/** Other programs' restores that nobody has looked over, each with what it cannot have known. */
+function untrustedRestores(doc: Y.Doc): Map<number, Run[]> {
+  const [trusted, restores] = [trustedRestores(doc), new Map<number, Run[]>()];
+  for (const copy of restoredCopies(doc)) {
+    const { client } = copy.copy;
+    if (trusted.has(client)) continue;
+    const unknown = restores.get(client) ?? [];
+    restores.set(client, unknown);
+    for (const run of unknownTo(doc, copy)) unknown.push(run);
+  }
+  return restores;
+}
+
+/** Nothing says what such a restore has kept, so any copy that it may have known may be among that. */
+function lookOverOthers(doc: Y.Doc, restores: Map<number, Run[]>): void {
+  for (const [client, unknown] of restores)
+    lookOverRestore(doc, [client], (copies) =>
+      copies.flatMap(({ made }) => unknown.reduce(without, [made])).flatMap((run) => traceBack(run, copies)),
+    );
+}
 
 /**
  * A restore keeps letters by how they read, so an earlier copy may now stand for other words than those it was made of.
@@ -251,6 +268,10 @@ export function onCopies(doc: Y.Doc, listener: () => void): () => void {
 export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   const undone = copiesIn(doc);
   if (undone.length === 0) return;
+  const untrusted = untrustedRestores(doc);
+  const hasCrossed = ({ made }: Copy) =>
+    [...untrusted.values()].some((runs) => runs.some((run) => overlap(run, made)));
+  if (undone.some(hasCrossed)) doc.transact(() => lookOverOthers(doc, untrusted));
   const byRestores = restoredBeside(
     doc,
     undone.map(({ made }) => made),

@@ -89,3 +89,26 @@ export function save(page: Page, key: string, value: string): Promise<void> {
 export function shows(page: Page, expected: Record<string, unknown>): Promise<void> {
   return becomes(page, () => map.toJSON(), expected);
 }
+
+/** Starts the device again. Returns a call that says of which groups its worker has read rows in this table. */
+export async function startWatched({ context, page }: Pick<User, 'context' | 'page'>, table: string) {
+  const spy = `{
+    globalThis.groupsRead = new Set();
+    const { getAll, getAllKeys } = IDBObjectStore.prototype;
+    for (const call of [getAll, getAllKeys]) IDBObjectStore.prototype[call.name] = function (...args) {
+      if (this.name === 'rows') getAllKeys.apply(this, args).onsuccess = ({ target }) => {
+        for (const key of target.result.map((key) => [...new Uint8Array(key)]))
+          if (key[0] === ${table.charCodeAt(0)})
+            groupsRead.add(key.slice(1, 33).map((byte) => byte.toString(16).padStart(2, '0')).join(''));
+      };
+      return call.apply(this, args);
+    };
+  }`;
+  await context.route('**/browser-*.js', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: spy + (await response.text()) });
+  });
+  await page.reload();
+  await page.evaluate(() => lib.start());
+  return () => page.workers().at(-1)?.evaluate('[...groupsRead]');
+}
