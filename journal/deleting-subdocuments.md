@@ -3,7 +3,7 @@
 A subdocument's content is a board of its own, which its `guid` names. The outer document holds only a reference, so deleting that leaves the board readable, even for a newcomer.
 `a hire cannot read a subdocument that was deleted` shows it, and is expected to fail.
 
-We asked whether the provider could delete the content by an ordinary edit, so that a renewal would keep it from newcomers. We worked the options through and built none, since each that is within reach loses live content.
+We asked whether the provider could delete the content by an ordinary edit, so that a renewal would keep it from newcomers. Each option that is within reach loses or hides live content. We built [one](#shelving-the-content-in-a-version), and it failed.
 
 ## What a provider cannot know
 
@@ -40,3 +40,11 @@ It was not built, for three reasons.
 - A subdocument with a second reference would be closed to every newcomer until an earlier writer happens to load it. Relays cannot ask for that, since no writer can tell whether a reference is left. For a page that nobody opens, the wait has no end.
 - A provider of 0.6 would never take the mark off, not even after its own cut and paste.
 - A deletion's announcement ends with the first snapshot that covers it. This mark would have to outlast snapshots, trims and refills, so it would be part of every notice, and writers of 0.6 could not confirm those.
+
+## Shelving the content in a version
+
+No newcomer can read an earlier version. So [the patch](shelving-subdocuments.patch) has the deleter save the subdocument as a version, empty its board and leave the version's id there. Any writer that loads it has a reference, and restores that version.
+With it `a hire cannot read a subdocument that was deleted` passes, and a writer reads a subdocument that has a second reference. But a viewer who loads that reference is synced and sees an empty page, until a writer happens to load it too. By reading, so do newcomers and every provider of 0.6, and an offline deleter cannot save the version.
+That trades the leak for a wrong answer after a plain cut and paste, so it was not kept.
+
+A fix needs a reference that carries a secret key to its board, which an app's own `new Y.Doc({ guid })` does not, or a call by which the app says that a deletion is final.

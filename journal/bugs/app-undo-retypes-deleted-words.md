@@ -6,7 +6,7 @@
 
 **Cause.** Undo types the letters again, and Yjs does not record who deleted a letter. So nobody could tell that the first user's deletion was not the only one. The second fault came from comparing copies by the letter that each copied, which may itself be a copy.
 
-**Tried on paper.** Record each deletion of letters in the document, withdraw the record on Undo, and let editors delete a copy while any record of its original stands. If both delete and both undo within one round trip, each sees the other's record still standing and deletes its own copy. The words are then lost, which is worse.
+**Tried on paper, and later [built](publishing-deleted-words.patch).** Record each deletion of letters in the document, withdraw the record on Undo, and let editors delete a copy while any record of its original stands. If both delete and both undo within one round trip, each sees the other's record still standing and deletes its own copy. The words are then lost, which is worse. The patch did both: `words that two have deleted stay away while one of them is absent` passed, and `words that two have deleted return if both undo that at once` lost them.
 Hiding letters, as is done for shapes, would need a binding of its own for CodeMirror.
 
 **Fix.** Only the deleter acts on its deletion, so there is no such race. Its app deletes any copy of a letter that it has deleted and not restored, and its own later Undo makes a new copy. Every copy is traced back to the letter that was first typed, and only copies that still show count as doubles.

@@ -11,3 +11,5 @@
 **A second attempt** had providers drop doubled copies. It [lost words, and was undone](../restores-that-name-their-originals.md#what-a-tester-broke). A model tester showed that BlockNote deletes a block whose nested types are doubled.
 
 **Tests.** `two restores at once bring text back once` and `two restores at once bring a nested type back once` are expected to fail.
+
+**A third idea, not built.** The [places of two copies](undo-doubles-anothers-restore.md) can prove that neither restore knew the other, which rules out the fault of the second attempt. But someone who sees the double offline and deletes one copy by hand can cross a provider that drops the other, and then both are gone. Any fix that deletes has that race, so it takes restores that relays put in an order.

@@ -257,3 +257,13 @@ test('words that two have deleted stay away while one of them is absent', { todo
   meet([ada, cy]);
   assert.equal(cy.words(), '😀cd');
 });
+
+test('words that two have deleted return if both undo that at once', () => {
+  const members = newBoard();
+  const [ada, bo] = members;
+  for (const member of [ada, bo]) member.type(0, 2, '');
+  meet(members);
+  for (const member of [ada, bo]) member.undo();
+  meet(members);
+  assert.equal(ada.words(), FIRST);
+});
