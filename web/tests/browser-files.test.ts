@@ -269,7 +269,10 @@ test(
         await provider.whenSaved();
       }
       // It says that the files may still hold the board.
-      await client.board(board).clear().catch(() => undefined);
+      await client
+        .board(board)
+        .clear()
+        .catch(() => undefined);
     }, board);
     await sleep(5000);
     assert.deepEqual(filesWith(world, secret), []);
