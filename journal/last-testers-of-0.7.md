@@ -105,7 +105,7 @@ Model testers that had not written the changes judged these, by reading.
 | `a_reader_objects_to_the_release_of_an_attachment_that_nobody_has_removed` | No. | It is stricter. |
 | `a_value_that_crosses_a_restore_keeps_its_key`, `an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled` | No. | They play the same cases through helpers. |
 | `so_does_a_link_whose_deleter_has_gone_at_once` | Yes. It wants a clean reading with no writer online, which nobody can give. | Its successor accepted a wait without limit. That went with the holding of guests, and the old test is back. |
-| `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It has the same assertions, but is slightly looser, since nothing checks that the link has been signed. |
+| `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | Its set-up used the path that leaked. | It was slightly looser at first. It now waits until the link has been signed, and again drops its submissions to the end. |
 | `waiting_changes_keep_their_ids_across_a_restart` | No. The behaviour changed on purpose. | Yes, for ids across a restart. The refusal of the old order has a test without a restart. |
 
 The model that wrote this page judged the following by reading, at 235e5bf7. It had not written them, and ran none. The last tester then read all but those of tokens and the tenfold overload, and came to the same verdicts.

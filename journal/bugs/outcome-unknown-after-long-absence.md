@@ -23,4 +23,6 @@ another admin may have made the same add, removal or role, and a later change le
 **Later.** A relay that was refilled from a checkpoint knew of past writers only, and so told a removed viewer no outcomes. It now also notes each device for which the roster keeps some, at one row each.
 The test is `a_removed_viewer_learns_its_outcome_from_relays_that_were_all_refilled`.
 
-A backup whose original has gone on still learns nothing, as `a_backup_learns_an_old_outcome_that_its_original_has_seen` shows. It would take every outcome being kept for good, which was [rejected](../rules-version-4.md#outcomes-after-a-long-absence) and not built.
+**A backup whose original has gone on** learned nothing, since the original's next intent made the roster forget the commit. Under version 5 the roster keeps each device's last 16 commits even once they are seen.
+That costs at most 208 bytes for a device that has made so many changes, and 13 for one that has only set its name. The test is `a_backup_learns_an_old_outcome_that_its_original_has_seen`.
+`so_does_one_whose_original_has_made_sixteen_changes_since` is expected to fail. To pass it for any number, every outcome would be kept for good, which was [rejected](../rules-version-4.md#outcomes-after-a-long-absence). The device says that it cannot know, so no answer is wrong.

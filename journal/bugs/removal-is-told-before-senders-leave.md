@@ -16,6 +16,6 @@ The removed device read the sender's edits for 0.35 to 0.4 s after the remover h
 
 **What remains.** A sender that reaches only the small side, or needs over 1.2 s to reach the other, has heard nothing and must go on. That is [the case that cannot hold](../../docs/guarantees.md#removals-and-revocations).
 
-**Test.** `a_sender_that_can_reach_the_large_side_gives_the_removed_device_nothing`.
+**Test.** `a_sender_that_can_reach_the_large_side_gives_the_removed_device_nothing`. `nor_does_a_sender_that_reaches_only_the_small_side` is expected to fail.
 
 **Cost.** Within 2.4 s of a node's crash, the outcome of a removal comes up to 1.2 s later. Edits do not wait.

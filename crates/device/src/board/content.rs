@@ -259,7 +259,7 @@ impl<D: Document> Content<D> {
         self.keep_own_deletions(core, update);
         self.residue.last_own = Some(edits.first);
         if leaves_residue(update, self.state.keeps_history()) {
-            self.residue.add_own(&mut core.context, edits.first);
+            self.residue.add_own(core, edits.first);
         }
     }
 

@@ -221,10 +221,11 @@ impl<D: Document> Board<D> {
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
     }
 
-    pub fn may_begin_renewal(&self, now: Time) -> bool {
-        self.full
-            .as_ref()
-            .is_some_and(|full| full.renewing.retry_at <= now && !full.content.replica.is_blocked)
+    pub fn may_begin_renewal(&self, now: Time, date: u64) -> bool {
+        self.full.as_ref().is_some_and(|full| {
+            (full.renewing.retry_at <= now || full.content.residue.has_early_renewal(date))
+                && !full.content.replica.is_blocked
+        })
     }
 
     /// Whether a relay has told two stories of one of its logs.

@@ -6,6 +6,7 @@ use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
 use super::coverage::{Places, Stage};
+use super::residue::has_link;
 use super::snapshot::{Stance, can_present};
 use super::snapshotting::Snapshotting;
 use super::timers::{CONFIRMED_WITHIN, HASTE_FOR_LINKS, SOON};
@@ -65,7 +66,7 @@ impl Renewing {
         if content.residue.is_empty() || self.links_seen_in == epoch && !is_due(self, core, content) {
             return;
         }
-        let has_link = !core.membership.invites(&mut core.context, content.board.group).is_empty();
+        let has_link = has_link(core, content.board);
         content.residue.set_has_link(&mut core.context, has_link);
         self.links_seen_in = epoch;
         // The snapshot would lack the deletion that has prompted it. Later ones do not put it off.
@@ -73,7 +74,16 @@ impl Renewing {
             .awaited
             .or(content.residue.unechoed)
             .filter(|_| has_link && content.residue.unechoed.is_some());
-        if is_due(self, core, content) && self.awaited.is_none_or(|edit| content.echoes.has_come_back(edit)) {
+        if !is_due(self, core, content) {
+            return;
+        }
+        let is_early = !self.has_paused(&mut core.context, content);
+        let is_ready = match is_early {
+            true => content.residue.is_at_rest(&mut core.context, &content.echoes),
+            false => self.awaited.is_none_or(|edit| content.echoes.has_come_back(edit)),
+        };
+        if is_ready {
+            content.residue.begin_renewal(&mut core.context, &content.echoes, is_early);
             let haste = if has_link { HASTE_FOR_LINKS as u32 } else { 1 };
             (self.retry_at, self.awaited) =
                 (core.context.now() + core.context.config.renews_after / haste, None);
@@ -83,8 +93,11 @@ impl Renewing {
 
     pub fn is_due<S: Store, D>(&self, context: &mut Context<S>, content: &Content<D>) -> bool {
         context.config.takes_snapshots
-            && content.residue.is_due(context)
-            && context.is_due(Topic::Board(content.board), self.retry_at)
+            && (self.has_paused(context, content) || content.residue.may_renew_early(context))
+    }
+
+    fn has_paused<S: Store, D>(&self, context: &mut Context<S>, content: &Content<D>) -> bool {
+        content.residue.is_due(context) && context.is_due(Topic::Board(content.board), self.retry_at)
     }
 
     pub fn handle_notice(&mut self, now: Time, stance: Stance) {

@@ -10,12 +10,14 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::retired::mark_in;
-use tessellate_wire::{BlobId, BoardId, Hash, Topic};
+use tessellate_wire::{BlobId, BoardId, Hash, Time, Topic};
 
 use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
 use super::snapshot::{Stance, is_admin, parse_notice};
-use super::timers::{HASTE_FOR_LINKS, LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
+use super::timers::{
+    DELETER_RESTS_AFTER, HASTE_FOR_LINKS, LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SKIPPED_PAUSES, SOON,
+};
 use crate::context::{Context, Core};
 use crate::document::outline;
 use crate::membership::{Authority, Role};
@@ -50,6 +52,12 @@ struct Schedule {
     /// The date of the last snapshot's notice.
     #[serde(deserialize_with = "or_default")]
     renewed_s: u64,
+    /// This device has deleted something since it last began a renewal.
+    #[serde(deserialize_with = "or_default")]
+    is_fresh: bool,
+    /// The date by which the pauses that early renewals have skipped would have passed.
+    #[serde(deserialize_with = "or_default")]
+    skipped_until_s: u64,
 }
 
 pub(super) struct Residue {
@@ -60,6 +68,8 @@ pub(super) struct Residue {
     pub coverage: Coverage,
     /// Its last own edit, until that has come back in a log.
     pub unechoed: Option<EditId>,
+    /// When that edit was made.
+    deleted_at: Option<Time>,
     /// It is from before the board was opened, so any edit that is read again may belong to it.
     is_unplaced: bool,
     /// Merging has deleted content, which may lie in any record that has been read or in any own edit.
@@ -79,10 +89,29 @@ impl Schedule {
         (self.is_own, self.covering) = (self.is_own || is_own, None);
     }
 
+    fn add_own_deletion<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        // The board may be closed before it is synced, and so before anything else looks at the links.
+        if !std::mem::replace(&mut self.is_fresh, true) {
+            self.has_link = has_link(core, board);
+        }
+        self.add(&mut core.context, true);
+    }
+
     /// The wait keeps to a budget of bytes. It doubles while nobody confirms, so that snapshots do not pile up.
-    fn due_s(&self, least: Duration) -> Option<u64> {
+    fn wait_s(&self, least: Duration) -> u64 {
         let budgeted = (self.snapshot_bytes / RENEWAL_BYTES_PER_S).min(LONGEST_RENEWAL_WAIT.as_secs());
-        let wait = budgeted.max(least.as_secs()).saturating_mul(1 << self.unconfirmed.min(MOST_DOUBLINGS));
+        budgeted.max(least.as_secs()).saturating_mul(1 << self.unconfirmed.min(MOST_DOUBLINGS))
+    }
+
+    /// A link may be used at any moment, so a deleter skips the pause for as long as its credit lasts.
+    fn early_s(&self) -> Option<u64> {
+        let may_skip = self.has_link && self.is_fresh && self.unconfirmed == 0 && self.covering.is_none();
+        let since = self.since_s.filter(|_| may_skip)?;
+        Some(since.max(self.skipped_until_s.saturating_sub(SKIPPED_PAUSES.as_secs())))
+    }
+
+    fn due_s(&self, least: Duration) -> Option<u64> {
+        let wait = self.wait_s(least);
         let share = if self.is_own { 256 } else { 512 } + u64::from(self.offset);
         let (since, wait) =
             (self.since_s.filter(|_| self.covering.is_none())?, wait.saturating_mul(share) / 256);
@@ -95,7 +124,8 @@ impl Schedule {
 
     fn store<S: Store>(&self, context: &mut Context<S>, board: BoardId) {
         context.rows.put(Table::Residue.of_board(board), self);
-        match self.due_s(context.config.renews_after).filter(|_| self.is_own) {
+        let due_s = self.due_s(context.config.renews_after).into_iter().chain(self.early_s()).min();
+        match due_s.filter(|_| self.is_own) {
             Some(due_s) => context.rows.put(Table::Renewals.of_board(board), &due_s),
             None => context.rows.delete(Table::Renewals.of_board(board)),
         }
@@ -114,14 +144,18 @@ pub(super) fn all_writers_sign<S: Store>(core: &mut Core<S>, board: BoardId) -> 
     writers.len() <= 2 && writers.iter().all(|writer| writer.devices.len() <= 1)
 }
 
+pub(super) fn has_link<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
+    !core.membership.invites(&mut core.context, board.group).is_empty()
+}
+
 /// Call it for each own edit of a board that is closed.
-pub(crate) fn note_closed_edit<S: Store>(context: &mut Context<S>, board: BoardId, update: &[u8]) {
+pub(crate) fn note_closed_edit<S: Store>(core: &mut Core<S>, board: BoardId, update: &[u8]) {
     if leaves_residue(update, false) {
-        let stored: Schedule = context.rows.get(&Table::Residue.of_board(board)).unwrap_or_default();
+        let stored: Schedule = core.context.rows.get(&Table::Residue.of_board(board)).unwrap_or_default();
         let mut schedule = stored.clone();
-        schedule.add(context, true);
+        schedule.add_own_deletion(core, board);
         if schedule != stored {
-            schedule.store(context, board);
+            schedule.store(&mut core.context, board);
         }
     }
 }
@@ -167,6 +201,7 @@ impl Residue {
                 .next_back()
                 .map(|(edits, ..)| edits.first)
                 .filter(|edit| !echoes.has_come_back(*edit)),
+            deleted_at: None,
             is_unplaced,
             has_loser: false,
             has_ended: false,
@@ -207,13 +242,47 @@ impl Residue {
             .is_some_and(|due_s| has_come(context, self.board, due_s))
     }
 
+    /// Whether a renewal may skip the pause, once the deleter has come to rest.
+    pub fn may_renew_early<S: Store>(&self, context: &mut Context<S>) -> bool {
+        self.schedule.early_s().is_some_and(|early_s| has_come(context, self.board, early_s))
+    }
+
+    /// The same without a wake-up.
+    pub fn has_early_renewal(&self, date: u64) -> bool {
+        self.schedule.early_s().is_some_and(|early_s| early_s <= date)
+    }
+
+    /// A renewal in the middle of a drag would be out of date at once.
+    pub fn is_at_rest<S: Store>(&self, context: &mut Context<S>, echoes: &Echoes) -> bool {
+        self.deleted_at.is_none_or(|at| context.is_due(Topic::Board(self.board), at + DELETER_RESTS_AFTER))
+            && self.has_all_echoes(echoes)
+    }
+
+    fn has_all_echoes(&self, echoes: &Echoes) -> bool {
+        self.unechoed.is_none_or(|edit| echoes.has_come_back(edit))
+    }
+
+    pub fn begin_renewal<S: Store>(&mut self, context: &mut Context<S>, echoes: &Echoes, is_early: bool) {
+        let has_all = self.has_all_echoes(echoes);
+        self.reschedule(context, |schedule, context| {
+            schedule.is_fresh &= !has_all;
+            if is_early {
+                let pause = schedule.wait_s(context.config.renews_after) / HASTE_FOR_LINKS;
+                let from = schedule.skipped_until_s.max(context.calendar.best_guess());
+                schedule.skipped_until_s = from.saturating_add(pause);
+            }
+        });
+    }
+
     pub fn set_has_link<S: Store>(&mut self, context: &mut Context<S>, has_link: bool) {
         self.reschedule(context, |schedule, _| schedule.has_link = has_link);
     }
 
-    pub fn add_own<S: Store>(&mut self, context: &mut Context<S>, edit: EditId) {
-        self.unechoed = Some(edit);
-        self.reschedule(context, |schedule, context| schedule.add(context, true));
+    pub fn add_own<S: Store>(&mut self, core: &mut Core<S>, edit: EditId) {
+        (self.unechoed, self.deleted_at) = (Some(edit), Some(core.context.now()));
+        let mut next = self.schedule.clone();
+        next.add_own_deletion(core, self.board);
+        self.reschedule(&mut core.context, |schedule, _| *schedule = next);
     }
 
     pub fn add<S: Store>(&mut self, context: &mut Context<S>, place: Place, is_own: bool) {
@@ -401,7 +470,8 @@ impl Residue {
         if self.is_placed() && self.through.is_empty() && !self.coverage.has_stale() {
             self.has_ended |= !self.is_empty();
             self.reschedule(context, |schedule, _| {
-                (schedule.since_s, schedule.is_own, schedule.covering) = (None, false, None)
+                (schedule.since_s, schedule.covering) = (None, None);
+                (schedule.is_own, schedule.is_fresh) = (false, false);
             });
         }
     }

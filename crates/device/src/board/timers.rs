@@ -47,6 +47,10 @@ pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 pub const RENEWAL_BYTES_PER_S: u64 = 64;
 /// While a link is open, renewals may take so many times as much, and follow each other so many times as quickly.
 pub const HASTE_FOR_LINKS: u64 = 60;
+/// The device has deleted nothing more: while a link is open, it renews without waiting for the pause to end.
+pub const DELETER_RESTS_AFTER: Duration = Duration::from_secs(1);
+/// It may be ahead by so much of those pauses. Beyond that it skips them no faster than they pass.
+pub const SKIPPED_PAUSES: Duration = Duration::from_secs(1800);
 /// However large the board. Writers wait up to three times this, so what is removed is trimmed within a day.
 pub const LONGEST_RENEWAL_WAIT: Duration = Duration::from_secs(6 * 3600);
 /// The device has known of records that it lacks for this long: the board is no longer called synced.

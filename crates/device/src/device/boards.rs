@@ -368,7 +368,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn note_closed_edit(&mut self, id: BoardId, update: &[u8]) {
         if !self.outbox.light.contains(&id) {
-            board::note_closed_edit(&mut self.core.context, id, update);
+            board::note_closed_edit(&mut self.core, id, update);
         }
     }
 

@@ -127,7 +127,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 && self.core.standing(id.group) == Standing::Writer
                 && !self.outbox.has_edits_behind_quota(id)
                 && match self.boards.get(&id) {
-                    Some(board) => board.may_begin_renewal(now),
+                    Some(board) => board.may_begin_renewal(now, context.calendar.best_guess()),
                     None => self.renewal_retries.get(&id).is_none_or(|at| *at <= now),
                 }
         };

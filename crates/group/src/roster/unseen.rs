@@ -11,6 +11,9 @@ use tessellate_wire::{DeviceId, StreamId};
 use super::{Draft, Roster};
 use crate::{Action, Intent, MAX_SEATS, Outcome};
 
+/// From version 5 on, so many of a device's latest commits stay although it has seen them, since its backup has not.
+const KEPT_FOR_BACKUPS: usize = 16;
+
 /// One device's.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unseen {
@@ -72,9 +75,11 @@ impl Draft<'_> {
             return;
         };
         unseen.commits.extend(is_kept.then(|| (epoch, intent.request(), outcome.clone())));
+        let kept_if_seen = if self.fifth().is_some() { KEPT_FOR_BACKUPS } else { 0 };
         // No one call asks for more.
         unseen.forget_while(|all, committed_in| {
-            committed_in <= intent.epoch() || all.commits.len() > MAX_SEATS
+            committed_in <= intent.epoch() && all.commits.len() > kept_if_seen
+                || all.commits.len() > MAX_SEATS
         });
         if let Ok(fourth) = self.fourth() {
             fourth.unseen.insert(author, unseen);

@@ -107,6 +107,13 @@ fn only_relays_that_may_all_have_been_restored_take_such_an_epoch_back() {
     assert_eq!([1, 3, 5].map(is_taken_after_reboots), [false, false, true]);
 }
 
+/// A known issue: the fifth relay knows that there was no restore, but one relay may lie.
+#[test]
+#[should_panic(expected = "the forged epoch was taken")]
+fn four_relays_that_have_only_rebooted_together_take_no_such_epoch() {
+    assert!(!is_taken_after_reboots(4), "the forged epoch was taken");
+}
+
 #[test]
 fn nor_does_a_relay_that_was_off_while_three_others_changed_their_keys() {
     let mut world = World::new(41, 5);

@@ -125,6 +125,15 @@ impl World {
         self.checks.epochs.federation = Arc::new(charter.federation.clone());
     }
 
+    /// The same for a seat that is taken anew with the nodes that it has, whose maps are then counted from the start.
+    pub fn take_seat_anew(&mut self, seat: RelayId) {
+        let operator = &mut Arc::make_mut(&mut self.charter).federation.relays[seat.index()];
+        operator.map_version = 0;
+        operator.tenures.clear();
+        operator.nodes.iter_mut().for_each(|node| node.gained_at = 0);
+        self.change_key(seat);
+    }
+
     /// The key that the node's own charter gives its relay.
     pub(super) fn signer_of(&self, node: NodeId) -> RelaySigner {
         let key = self.machines[&node].charter.federation.operator(node.relay).current_key();

@@ -390,6 +390,35 @@ fn a_node_that_slept_through_another_owners_votes_does_not_offer_its_own() {
     }
 }
 
+/// The same, but the maps are counted anew meanwhile, so that the sleeper seems to have been the last owner.
+#[test]
+fn nor_does_one_that_kept_its_votes_from_before_the_seat_was_taken_anew() {
+    let mut world = World::new(5);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    (0..3).for_each(|_| world.sign_idle_map(relay(0)));
+    tell_all(&mut world);
+    world.move_shards(relay(0), &[1]);
+    world.kill(node(0, 1));
+    tell_all(&mut world);
+    world.run_for(seconds(2));
+    world.kill(node(0, 0));
+    world.take_seat_anew(relay(0));
+    world.nodes().into_iter().filter(|it| *it != node(0, 0)).for_each(|node| world.tell_map(node));
+    world.start(node(0, 1));
+    world.run_until("the second votes", |world| world.status(node(0, 1)).unwrap().is_repaired);
+    choose_unseen(&mut world, [ann, bob], group);
+    [node(0, 1), node(1, 0)].into_iter().for_each(|node| world.wipe(node));
+    world.move_shards(relay(0), &[2]);
+    tell_all(&mut world);
+    [0, 1, 3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+    world.start(bob);
+    world.run_for(seconds(20));
+    assert!(!world.status(node(1, 0)).unwrap().can_vote, "it has recovered from outdated votes");
+    world.settle();
+    world.commit(bob, group, Change::Rotate);
+}
+
 /// The keys of the rows that name the group, and of its topics.
 fn traces(world: &mut World, node: NodeId, group: GroupId) -> BTreeSet<Vec<u8>> {
     let store = world.store(node);

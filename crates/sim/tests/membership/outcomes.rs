@@ -1,5 +1,8 @@
 //! An outcome says what is so.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_device::membership::{self, Change, Host, Role, Status};
 use tessellate_group::{Action, CHAPTER_EPOCHS, INTENT_WINDOW_EPOCHS, Intent, Reason};
 use tessellate_sim::{Dev, Fate, Message, World};
@@ -245,19 +248,24 @@ fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_ad
             Intent::parse(group, record)
                 .is_ok_and(|intent| matches!(intent.action(), Action::CreateInvite { .. }))
         };
+        let is_signed = Rc::new(Cell::new(false));
+        let seen = is_signed.clone();
         world.tamper(move |packet| match packet.message {
             Message::ToRelay(ToRelay::Request(Request::Submit {
                 topic: Topic::Intents(_),
                 ref records,
                 ..
-            })) if records.iter().any(is_link) => Fate::Drop,
+            })) if records.iter().any(is_link) => {
+                seen.set(true);
+                Fate::Drop
+            }
             _ => Fate::Deliver,
         });
         let create = |groups: &mut membership::Membership, host: &mut _| {
             groups.create_invite(host, group, Role::Editor, seconds(3600))
         };
         let (link, created) = world.act(ann, |core| core.with_membership(create)).unwrap();
-        world.run_for(seconds(2));
+        world.run_until("the link is signed", |_| is_signed.get());
         world.isolate(ann);
         world.change(ann, group, world.removing(bob));
         world.run_for(seconds(1));
@@ -276,8 +284,6 @@ fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_ad
             world.commit(cat, group, world.removing(bob));
         }
         world.heal();
-        world.run_until("Bob is out", |world| !world.is_member(bob, group));
-        world.stop_tampering();
         assert_eq!(world.await_outcome(ann, created).is_ok(), is_own);
         let joining = accept(&mut world, dan, &link);
         assert_eq!(world.await_outcome(dan, joining).is_ok(), is_own);
@@ -405,15 +411,27 @@ fn with_an_add_taken_back(mut world: World) -> (World, [Dev; 2], GroupId, member
     (world, [ann, backup], group, add)
 }
 
-/// A known issue: the roster forgets a commit once its author has shown that it has seen it.
+#[test]
+fn a_backup_learns_an_old_outcome_that_its_original_has_seen() {
+    restore_a_backup_after_changes(1);
+    restore_a_backup_after_changes(15);
+}
+
+/// A known issue: the roster keeps only the latest 16 of the commits that their author has seen.
 #[test]
 #[should_panic(expected = "away too long to learn")]
-fn a_backup_learns_an_old_outcome_that_its_original_has_seen() {
+fn so_does_one_whose_original_has_made_sixteen_changes_since() {
+    restore_a_backup_after_changes(16);
+}
+
+fn restore_a_backup_after_changes(count: usize) {
     let (mut world, [ann, bob], group, change) = with_a_name_unseen(Role::Editor);
     let backup = world.copy_device(bob);
     world.kill(backup);
     world.start(bob);
-    world.commit(bob, group, Change::SetName { name: "Robert".into() });
+    for number in 0..count {
+        world.commit(bob, group, Change::SetName { name: format!("Robert {number}") });
+    }
     reach_chapter(&mut world, ann, group, INTENT_WINDOW_EPOCHS / CHAPTER_EPOCHS + 1);
     age(&mut world, ann, group);
     world.start(backup);

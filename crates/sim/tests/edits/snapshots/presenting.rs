@@ -1,13 +1,19 @@
 //! No delay and no absent writer gives a newcomer deleted content, and what it starts from destroys nobody's work.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
 use tessellate_sim::{Dev, Fate, World, ms, nth_board, relay};
-use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::Run;
+use tessellate_wire::{GroupId, Topic};
 
 use super::renewing::{SECRET, add, has_read_secret, type_and_delete, world};
 use super::{await_trim, trimmed, write};
+use crate::liars::{logs_at, tell};
 use crate::{add_member, await_key, move_to, pin, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -246,6 +252,91 @@ fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
         use_link_after_deletions(1, ms(2_000), has_absent_writer);
         use_link_after_deletions(6, ms(25_000), has_absent_writer);
     }
+}
+
+#[test]
+fn so_does_one_whose_deletion_follows_closely_on_a_renewal() {
+    for has_absent_writer in [false, true] {
+        use_link_after_deletions(2, ms(2_500), has_absent_writer);
+        use_link_after_deletions(30, ms(2_500), has_absent_writer);
+    }
+}
+
+#[test]
+fn a_device_that_ends_with_its_upkeep_leaves_a_links_guest_no_deleted_text() {
+    for is_closed in [false, true] {
+        let mut world = world(11);
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        let (link, change) = ask_for_link(&mut world, ann, group);
+        world.await_outcome(ann, change).unwrap();
+        for _ in 0..3 {
+            world.restart(ann);
+            world.open(ann, group);
+            type_and_delete(&mut world, ann, group);
+            if is_closed {
+                world.close(ann, group);
+            }
+            world.run_for(ms(150));
+            assert!(world.run_within(ms(3_000), |world| !world.device(ann).has_upkeep()));
+        }
+        world.kill(ann);
+        world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
+        world.open(guest, group);
+        assert!(!has_read_secret(&mut world, guest, group), "closed: {is_closed}");
+    }
+}
+
+#[test]
+fn a_drag_beside_an_open_link_is_renewed_at_the_usual_pace_and_once_at_its_end() {
+    let mut world = world(11);
+    let ([ann], group) = team(&mut world);
+    let (_, change) = ask_for_link(&mut world, ann, group);
+    world.await_outcome(ann, change).unwrap();
+    let snapshots = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = snapshots.clone();
+    world.tamper(move |packet| {
+        let notice = super::notice_from(packet, ann);
+        seen.borrow_mut().extend(notice.map(|record| super::parse_notice(record).blob));
+        Fate::Deliver
+    });
+    for step in 0..150 {
+        world.set(ann, group, "x", &step.to_string());
+        world.run_for(ms(200));
+    }
+    world.run_for(MINUTE);
+    assert!((2..=5).contains(&snapshots.borrow().len()), "{} snapshots", snapshots.borrow().len());
+}
+
+/// A known issue: honest relays cannot tell that a record which a liar logs again lies under a snapshot.
+#[test]
+#[should_panic(expected = "the guest is sent deleted text")]
+fn a_liar_that_logs_an_old_record_again_gets_it_to_no_guest_of_an_honest_relay() {
+    let mut world = world(15);
+    let ([ann], group) = team(&mut world);
+    move_to(&mut world, ann, relay(4));
+    type_and_delete(&mut world, ann, group);
+    let guest = add_member(&mut world, ann, group, 0, Role::Viewer);
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+    let (topic, liar) = (Topic::Board(group.first_board()), relay(4));
+    let (log, after) = logs_at(&mut world, liar, group).into_iter().find(|it| it.0.relay == liar).unwrap();
+    let owner = world.federation().owner(liar, group.shard());
+    let records = world.store(owner).read(&topic, log, 0, 1).unwrap().records;
+    let secret = records.iter().next().unwrap().to_vec();
+    let sent = crate::meter(&mut world, move |packet| {
+        let runs = match crate::message_to(packet, guest) {
+            Some(ToDevice::Run { run, .. }) => std::slice::from_ref(run),
+            Some(ToDevice::Page { runs, .. }) => runs,
+            _ => &[],
+        };
+        runs.iter().flat_map(|run| run.records.iter()).filter(|record| *record == secret).count()
+    });
+    world.distrust(liar);
+    for peer in 0..4 {
+        tell(&mut world, relay(peer), group, Run { log, after, records: records.clone() });
+    }
+    world.run_for(ms(5_000));
+    assert_eq!(sent.get(), 0, "the guest is sent deleted text");
 }
 
 /// A known issue: the deletion is saved, and nobody is left to renew the snapshot.
