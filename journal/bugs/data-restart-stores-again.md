@@ -16,7 +16,9 @@ At first the stamps also kept edits apart at a relay that had never been sent th
 `one_relay_stores_an_unsaved_edit_once_although_its_author_restarts` seemed to show a fault after only 5 s, but the further record was another device's key packages. It now counts the board's records.
 
 **Without a stamp.** [A patch](data-restart-stores-again.patch) makes an edit's nonce a keyed hash of the edit, so that it is the same record after a restart. It takes no row, and makes the test below pass. Several edits are still merged into a new record.
-It is not in. With it `a_board_that_only_has_short_visits_is_trimmed` trimmed 27 records where it wants 50, and an editor in `after_all_relays_were_gone` waited 3 s. We did not trace either. Second copies may be what brings the first to its snapshots in time.
+It is not in. With it `a_board_that_only_has_short_visits_is_trimmed` trimmed 27 records where it wants 50, and an editor in `after_all_relays_were_gone` waited 3 s. The second no longer fails with it.
+We have since traced the first, whose limit is met only thanks to this bug. Without the patch its 100 edits are 201 records, of which two snapshots trim 91. With the patch they are 101, and one snapshot trims 27. So a device that ends before its third receipt stores every edit twice.
+The patch needs that script to be replaced, and it changes how nonces are chosen. Nobody was left to review either, and the bug costs only disk, so it stays out.
 
 **What remains.** Such chunks still go up again. Unsaved work is stored again after a new epoch, since it must be sealed under the new key. So is a small edit whose author restarts before receipts that could have come. `relays_store_an_edit_once_whose_author_restarts_before_its_receipts` is expected to fail. The copies go with the next trim.
 

@@ -17,3 +17,10 @@
 **Cost.** Such a group saves no more edits once it is full, until an admin acts. They wait on their devices. Release 0.6 went on, since it showed Cy the records.
 
 **Test.** `a_full_group_is_trimmed_on_a_newcomers_word_only_once_the_earlier_writer_is_a_viewer`. `newcomers_trim_a_full_group_while_an_earlier_writer_stays_away` asked for the exception, and is now expected to fail.
+
+## A later attempt
+
+We let any two users confirm in a full group again, and had relays erase no trim, so that Bob's records would stay. The test still failed with a full group, and we did not trace why.
+It could not have been kept anyway. A log is erased only from its start, so keeping one record of Bob's keeps all later ones, without a bound.
+
+The design that it takes is to end every log at a share and begin a new one. Relays would keep the old logs, within the quota, until an earlier writer has checked the snapshot, and trim the new ones on the word of any two users. Folds, repair and moves would all have to learn that. It was not built.

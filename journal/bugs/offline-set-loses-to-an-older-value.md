@@ -44,3 +44,6 @@ Offline, a device cannot tell a mended clock or a jump from the passing of time.
 | Rewrite the outbox, with the value collected | A copy of the device or an earlier run may have sent the true one. The board then has rival copies, and the device's own would have to be rebuilt offline. |
 | Make an ordinary edit at once, and the dated one as it goes out | The set would take effect twice, and the ordinary one still wins half the time. |
 | Write the displaced value again afterwards | A snapshot may have dropped it before the device reads it. |
+| Date every `set`, so that the later value outranks the deleted one | Built: `outranking_client` no longer asks whether the board is synced. The unset's test then passes, and the clock's two still fail. But `yrs` took 0.4 s to apply 1,000 dated values of one key, 3 s for 3,000 and 56 s for 10,000, on a busy machine. A script that keeps setting one key would make its board unreadable, and an app's value would still be deleted. We left it out. |
+
+A design that we did not build would date every `set` and have it follow the last value that its device has synced. Yjs would then walk only the unread ones.

@@ -47,6 +47,15 @@ A model tester of 4e2fea6b found every keystroke refused for two to four minutes
 
 `keystrokes_are_saved_while_a_full_groups_snapshots_await_their_trim` and the test after it show them.
 
-**Still open.** After a change of timing, `so_does_one_under_a_small_quota` failed under its smallest quota, 100 kB, in a group that was founded alone. The paste and the edit behind it were not saved five minutes after the paste was undone.
-In the trace, the other member's keystroke brings a snapshot of about 280 kB, which we take to hold the paste's first fragments. The author's backlog of 801 bytes is then refused every time. It seems to have no room for freeing left, and is barred from the reserve. Its passes also begin with fragments that already have receipts.
-No fix has been tried. That one case is now `a_paste_of_ten_times_a_tiny_quota_can_be_undone_in_a_group_that_was_founded_alone`, which is expected to fail. The script's other cases are unchanged, and no second reader has checked the split.
+## The author could not undo it
+
+After a change of timing, `so_does_one_under_a_small_quota` failed under 100 kB, in a group that was founded alone. The edit that undid the paste was not saved in five minutes. For a while that case was a test of its own, and expected to fail.
+
+| Cause | Fix |
+|---|---|
+| The other member took two snapshots of 280 kB each, with the paste's first fragments. They used up the room for deletions, and the author confirmed neither while its backlog waited. | Unconfirmed snapshots no longer count against anyone's deletion. That used to hold only for an admin's share. Deletions get no more than if they had come before those snapshots. |
+| The author's passes began with a fragment of 49 kB that was saved, and lacked only its third receipt. That used up the 801 bytes which the pass had claimed to free, so the deletion behind it went without the claim. | While a relay refuses the backlog for the quota, the device does not send it again what is saved and that relay has signed for. |
+
+**Tests.** The case is back in `so_does_one_under_a_small_quota`, which is as it was before the split. The script also passed at seeds 1 to 8, under 100 kB and 180 kB, in both ways of founding. We did not try each half of the fix alone, or the real programs.
+
+**Cost.** An editor's deletions can now take a group as far as an admin's could. In a full group, a saved record may get its third receipt only once the backlog moves. Relays copy it meanwhile.

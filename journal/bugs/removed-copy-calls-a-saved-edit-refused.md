@@ -49,6 +49,7 @@ It now follows every such edit. While the relay is alone, waiting markers move t
 
 An edit that release 0.5 sent as a blob also stays "refused, and may be saved" until a snapshot has it. Fences prove only its record, which may have gone ahead of the blob, and relays tell a removed device nothing of blobs. Counting the record alone would call an edit saved that nobody can read.
 Witnesses' counts would not do either, since [chunks repeat](repeated-chunks-pass-for-a-blob.md). The device would have to download its blob again, so relays would have to serve blobs to removed devices. We did not build that for outboxes of 0.5, whose answer the next snapshot mends.
+We tried counting the record alone. `nor_one_that_an_earlier_release_sent_as_a_blob` then passes, and so do the other 45 scripts with blobs in their names, so none of those guards against the worse answer. An app could then erase the only copy of an edit, so it stays out.
 
 ## Long logs
 

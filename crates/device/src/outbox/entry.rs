@@ -207,10 +207,11 @@ impl Entry {
     }
 
     /// Whether sending it gains nothing: it is saved, the own relay has signed, and no third relay can. On a full
-    /// network the third receipt can wait.
-    pub fn can_rest(&self, link: &Link) -> bool {
+    /// network the third receipt can wait. So it must in a full group, where the record would only be refused, and all
+    /// behind it.
+    pub fn can_rest(&self, link: &Link, is_group_full: bool) -> bool {
         self.has_receipts
-            && (link.is_congested() || !self.has_new_signer_in_reach(link))
+            && (is_group_full || link.is_congested() || !self.has_new_signer_in_reach(link))
             && link.relay().is_some_and(|relay| self.holders.contains(relay))
     }
 

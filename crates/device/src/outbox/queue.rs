@@ -454,7 +454,7 @@ impl Queue {
     pub fn send<S: Store>(&mut self, core: &mut Core<S>, clearance: Clearance) {
         let (mut buffer, mut count, mut stubs) = (Vec::new(), 0, Vec::new());
         while let Some(entry) = self.entries.get_mut(self.sent) {
-            if entry.can_rest(&core.context.link) {
+            if entry.can_rest(&core.context.link, self.room.is_refused_by(core.context.relay())) {
                 (self.sent, entry.submission, entry.sent_at) =
                     (self.sent + 1, self.submissions, core.context.now());
                 continue;

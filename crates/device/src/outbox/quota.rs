@@ -27,6 +27,12 @@ pub(super) struct Room {
     has_reviewed_deletion: bool,
 }
 
+impl Room {
+    pub fn is_refused_by(&self, relay: Option<RelayId>) -> bool {
+        self.refused.is_some_and(|(refuser, _)| Some(refuser) == relay)
+    }
+}
+
 impl Queue {
     /// What a new pass tells the relay.
     pub fn freeing_if_refused<S: Store>(&self, context: &Context<S>) -> Option<Freeing> {

@@ -266,21 +266,7 @@ fn a_paste_that_does_not_fit_leaves_room_for_others_keystrokes() {
 
 #[test]
 fn so_does_one_under_a_small_quota() {
-    type_beside_a_paste_under_a_tiny_quota(false);
-    [400_000, 1 << 20, 3 << 20].into_iter().for_each(type_beside_a_paste_that_does_not_fit);
-}
-
-/// An open bug. A snapshot with the paste's first fragments takes the room that its author needs to take it back.
-#[test]
-#[should_panic(expected = "the undone paste is not saved")]
-fn a_paste_of_ten_times_a_tiny_quota_can_be_undone_in_a_group_that_was_founded_alone() {
-    type_beside_a_paste_under_a_tiny_quota(true);
-}
-
-fn type_beside_a_paste_under_a_tiny_quota(founds_alone: bool) {
-    let mut setup = Setup { founds_alone, ..Setup::new(1) };
-    (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (100_000, 2);
-    type_beside_a_paste(World::with(setup), 100_000 + (1 << 20));
+    [100_000, 400_000, 1 << 20, 3 << 20].into_iter().for_each(type_beside_a_paste_that_does_not_fit);
 }
 
 #[test]

@@ -89,7 +89,8 @@ impl<S: Store> Shared<S> {
             }
             Purpose::Edits { frees: None, .. } => false,
             Purpose::Edits { frees: Some(Freeing { backlog_bytes, is_urgent }), .. } => {
-                let taken = if is_urgent { self.room_of_unconfirmed(board, device)? } else { 0 };
+                // A snapshot that came first must not keep out the deletion that its confirmation waits behind.
+                let taken = self.room_of_unconfirmed(board)?;
                 self.can_settle(group)
                     && self.leaves_room(
                         group,
@@ -104,8 +105,9 @@ impl<S: Store> Shared<S> {
                 let room = self.eighths(EIGHTHS_FOR_SNAPSHOTS).max(for_own_size);
                 self.leaves_room(group, bytes_to_come, room)
                     || may_be_for_share && {
-                        let taken = self.room_of_unconfirmed(board, device)?;
-                        self.leaves_room(group, bytes_to_come, room.saturating_add(taken))
+                        let taken = self.room_of_unconfirmed(board)?;
+                        self.is_admin(group, device)
+                            && self.leaves_room(group, bytes_to_come, room.saturating_add(taken))
                     }
             }
         })
@@ -150,13 +152,10 @@ impl<S: Store> Shared<S> {
         most.checked_sub(self.group_usage(group)).is_some_and(|left| bytes <= left / 3 * 2)
     }
 
-    /// What the board's unconfirmed snapshots take, if the device is an admin's. They may wait for an absent writer
-    /// for good, and must not keep out what a share waits for.
-    fn room_of_unconfirmed(&mut self, board: BoardId, device: DeviceId) -> Result<u64, Refusal> {
+    /// What the board's unconfirmed snapshots take. They may wait for an absent writer for good, and must not keep out
+    /// a deletion, or what a share waits for.
+    fn room_of_unconfirmed(&mut self, board: BoardId) -> Result<u64, Refusal> {
         self.heavy_reads.check(board.group.0)?;
-        if !self.is_admin(board.group, device) {
-            return Ok(0);
-        }
         let unconfirmed = self.snapshots_of(board).0.into_iter().filter(|one| !one.is_confirmed);
         let taken = unconfirmed.map(|one| self.topic_usage(Topic::Blob(board, one.notice.blob)).charged);
         Ok(taken.fold(0, u64::saturating_add).min(self.eighths(MOST_EIGHTHS_FOR_SHARES)))
