@@ -1,21 +1,18 @@
 //! The date on this device, which never rests on one clock.
 //!
 //! Its relay names the date in every pong and prompt. If the device's own clock agrees, that settles it at no cost.
-//! If not, the device has every relay sign its date, and takes the median of the first three.
+//! If not, the device has every relay sign its date, and takes the median once three agree or no more will answer.
 
 use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tessellate_wire::device::ToRelay;
-use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
+use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, Median, SAME_DATE_S};
 use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Shard, Time};
 
 use crate::agenda::doubled;
 use crate::link::{Link, Trouble};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY, VERDICT_STANDS};
-
-/// As far as one relay can move the date. Well within what the others accept in an epoch.
-const TOLERANCE_S: u64 = EPOCH_DATE_TOLERANCE_S / 4;
 
 const POLLS_PER_RELAY: u32 = 4;
 
@@ -43,7 +40,7 @@ enum State {
 #[derive(Default)]
 struct Poll {
     nonce: u64,
-    dates: BTreeMap<RelayId, u64>,
+    dates: BTreeMap<RelayId, Clock>,
     attempts: u32,
     /// `None` until this session has been asked.
     retry_at: Option<Time>,
@@ -80,7 +77,7 @@ impl Calendar {
 
     /// The word of one relay, from its owner of `shard` or from the gateway.
     pub fn hear(&mut self, unix_s: u64, shard: Option<Shard>, now: Time) {
-        let agrees = unix_s.abs_diff(self.best_guess()) <= TOLERANCE_S;
+        let agrees = unix_s.abs_diff(self.best_guess()) <= SAME_DATE_S;
         self.shard = shard.filter(|_| !agrees).or(self.shard);
         match self.state {
             State::Unknown if agrees => self.settle(unix_s, now),
@@ -96,10 +93,8 @@ impl Calendar {
             && dated.statement.nonce == poll.nonce
             && dated.is_current(federation)
         {
-            poll.dates.insert(dated.relay, dated.statement.unix_s);
-            if let Some(agreed) = median_date(poll.dates.values().copied()) {
-                self.settle(agreed, now + VERDICT_STANDS);
-            }
+            poll.dates.insert(dated.relay, Clock { now, unix_s: dated.statement.unix_s });
+            self.count_answers(false, now);
         }
     }
 
@@ -112,6 +107,12 @@ impl Calendar {
 
     /// Polls the relays if that is due. Returns when to be called again.
     pub fn advance(&mut self, link: &mut Link, rng: &mut Rng, now: Time) -> Option<Time> {
+        if let State::Polling(poll) = &self.state
+            && let Some(retry_at) = poll.retry_at
+            && (retry_at <= now || link.reachable().iter().all(|relay| poll.dates.contains_key(&relay)))
+        {
+            self.count_answers(true, now);
+        }
         let State::Polling(poll) = &mut self.state else { return None };
         // Behind a queue the answers would come too late to count, and only lengthen it.
         link.relay().filter(|_| poll.attempts == 0 || !link.has_queue(now))?;
@@ -128,6 +129,14 @@ impl Calendar {
             }
         }
         poll.retry_at
+    }
+
+    fn count_answers(&mut self, are_all_in: bool, now: Time) {
+        let State::Polling(poll) = &self.state else { return };
+        let median = Median::of(poll.dates.values().map(|date| date.date_at(now)));
+        if let Some(median) = median.filter(|median| median.is_final || are_all_in) {
+            self.settle(median.unix_s, now + VERDICT_STANDS);
+        }
     }
 
     fn settle(&mut self, unix_s: u64, stands_until: Time) {

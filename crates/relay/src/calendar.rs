@@ -2,10 +2,10 @@
 
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Pong;
-use tessellate_wire::time::{CLOCKS_AGREE_S, median_date};
+use tessellate_wire::time::{CLOCKS_AGREE_S, Median};
 use tessellate_wire::{Clock, RelayId, Time};
 
-use crate::timers::READING_LASTS;
+use crate::timers::{CLOCKS_AWAITED_FOR, READING_LASTS};
 
 pub struct Calendar {
     own: Clock,
@@ -14,11 +14,13 @@ pub struct Calendar {
     others: [Option<Clock>; RELAYS],
     /// It is carried forward while no majority is heard.
     agreed: Option<Clock>,
+    /// Since when the clocks that it hears have had no majority.
+    disputed_since: Option<Time>,
 }
 
 impl Calendar {
     pub fn new(own: Clock) -> Calendar {
-        Calendar { own, steady_since: own, others: [None; RELAYS], agreed: None }
+        Calendar { own, steady_since: own, others: [None; RELAYS], agreed: None, disputed_since: None }
     }
 
     /// After a jump nothing that was heard can be carried forward: the machine may have slept.
@@ -63,10 +65,31 @@ impl Calendar {
         self.others[relay.index()] = Some(Clock { now, unix_s });
         let recent = self.others.iter().flatten().filter(|reading| now - reading.now <= READING_LASTS);
         let dates = recent.map(|reading| reading.date_at(now)).chain([self.own.unix_s]);
-        median_date(dates).into_iter().for_each(|agreed| self.adopt(agreed));
+        let median = Median::of(dates);
+        self.disputed_since = median.filter(|it| !it.is_final).map(|_| self.disputed_since.unwrap_or(now));
+        if self.disputed_since.is_none_or(|since| now - since >= CLOCKS_AWAITED_FOR) {
+            median.into_iter().for_each(|median| self.adopt(median.unix_s));
+        }
     }
 
     fn adopt(&mut self, unix_s: u64) {
         self.agreed = Some(Clock { unix_s, ..self.own });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_first_hears_a_clock_as_wrong_as_its_own_waits_for_the_others() {
+        let (wrong, right) = (1_000, 200_000);
+        let mut calendar = Calendar::new(Clock { now: Time(0), unix_s: wrong });
+        for (relay, unix_s) in RelayId::ALL[1..4].iter().zip([wrong, right, right]) {
+            calendar.hear(*relay, unix_s);
+            assert_eq!(calendar.agreed_unix_s(), None);
+        }
+        calendar.hear(RelayId::ALL[4], right);
+        assert_eq!(calendar.agreed_unix_s(), Some(right));
     }
 }

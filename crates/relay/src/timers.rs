@@ -46,6 +46,8 @@ pub const QUEUE_STANDS: Duration = Duration::from_secs(1);
 pub const LAG_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// No more of a peer's lag is allowed for, since a liar can feign any.
 pub const LONGEST_LAG: Duration = Duration::from_secs(4);
+/// No three of the clocks that are heard agree, and no other has spoken: their median is taken.
+pub const CLOCKS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// A silent relay has no more say in the date.
 pub const READING_LASTS: Duration = Duration::from_secs(3);
 /// A device's bytes or a group's records are this far ahead of their rate: they are refused.

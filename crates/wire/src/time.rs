@@ -9,12 +9,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Signable;
-use crate::ids::MAJORITY;
+use crate::ids::{MAJORITY, RELAYS};
 
 /// A clock this near the agreed date is used as it is, since the dates of others arrive rounded and late.
 pub const CLOCKS_AGREE_S: u64 = 5;
 /// How far a new epoch's date may be from a relay's that votes for it.
 pub const EPOCH_DATE_TOLERANCE_S: u64 = 120;
+/// Two dates this near count as the same. It is well within what relays accept in an epoch.
+pub const SAME_DATE_S: u64 = EPOCH_DATE_TOLERANCE_S / 4;
 
 /// Microseconds on a monotonic clock with an arbitrary start.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,11 +53,25 @@ impl Signable for Dated {
     const PURPOSE: &'static str = "tessellate date";
 }
 
-/// Of one date from each relay. `None` for less than a majority, whose median could be the one wrong date.
-pub fn median_date(dates: impl Iterator<Item = u64>) -> Option<u64> {
-    let mut dates: Vec<u64> = dates.collect();
-    dates.sort_unstable();
-    (dates.len() >= MAJORITY).then(|| dates[(dates.len() - 1) / 2])
+/// The middle one of the relays' dates.
+#[derive(Debug, Clone, Copy)]
+pub struct Median {
+    pub unix_s: u64,
+    /// A majority have that date, or all have spoken. Otherwise it may be that of two wrong clocks.
+    pub is_final: bool,
+}
+
+impl Median {
+    /// Of one date from each relay. `None` for less than a majority, whose median could be the one wrong date.
+    pub fn of(dates: impl Iterator<Item = u64>) -> Option<Median> {
+        let mut dates: Vec<u64> = dates.collect();
+        dates.sort_unstable();
+        (dates.len() >= MAJORITY).then(|| {
+            let unix_s = dates[(dates.len() - 1) / 2];
+            let backers = dates.iter().filter(|date| date.abs_diff(unix_s) <= SAME_DATE_S).count();
+            Median { unix_s, is_final: backers >= MAJORITY || dates.len() == RELAYS }
+        })
+    }
 }
 
 impl Add<Duration> for Time {

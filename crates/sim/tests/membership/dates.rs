@@ -85,6 +85,32 @@ fn no_device_takes_its_date_from_one_relay() {
     }
 }
 
+/// All five are in reach, and the device hears those two first.
+#[test]
+fn two_relays_with_the_same_wrong_date_give_it_to_no_device() {
+    for error_s in ERRORS_S {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let right = |world: &mut World| date(world, bob).unwrap();
+        world.prefer_relay(bob, relay(3));
+        world.prefer_relay(ann, relay(0));
+        world.run_for(seconds(10));
+        let signers = [0, 1].map(|seat| world.signer(relay(seat)).clone());
+        world.tamper(move |packet| {
+            if let Message::ToDevice(ToDevice::Date(dated)) = &mut packet.message {
+                let Some(signer) = signers.get(dated.relay.index()) else { return Fate::Delay(ms(200)) };
+                dated.statement.unix_s = dated.statement.unix_s.wrapping_add_signed(error_s);
+                *dated = signer.sign(dated.statement);
+            }
+            Fate::Deliver
+        });
+        world.jump_clock(ann, DAY_S, ms(0));
+        world.run_until("it has a date", |world| date(world, ann).is_some());
+        let error_s = date(&mut world, ann).unwrap().abs_diff(right(&mut world));
+        assert!(error_s < 10, "its date is {error_s} s off");
+    }
+}
+
 /// The device is told, by its clock and by a relay, whatever date a faulty committer would choose.
 #[test]
 fn relays_vote_for_no_misdated_epoch() {
