@@ -10,4 +10,17 @@
 
 **Test.** `restored_relays_do_not_wait_for_objects_that_all_have_erased` and `they_do_wait_for_those_that_peers_only_cannot_read`.
 
-**Cost.** Relays that have once rebooted together cannot tell an object that all five have lost from an erased one, and only log it. An operator who changes buckets before the attachment is erased again is told that the object is missing.
+**Cost.** Relays that had once rebooted together could not tell an object that all five had lost from an erased one. An operator who changes buckets before the attachment is erased again is told that the object is missing.
+
+## Only what the first comparison misses
+
+That cost was a wrong answer, and lasted for the rest of the node's life. A model reviewer listed it.
+
+**Fix.** What was erased after the backups is already missing when the node first compares its rows with the bucket. So the node notes the blobs that this comparison misses, and excuses no others. Shards that it gains later get one such comparison too.
+
+**Tests.** `an_object_that_all_lose_after_a_joint_reboot_does_not_pass_for_erased` failed before. `one_that_was_erased_before_a_restore_stays_excused_after_a_restart` guards the notes.
+
+**Cost.** One row for each blob that was missed, until it is erased again.
+
+**What is left.** An object that all five buckets lose between their last comparison before a joint reboot and the first after it is still excused. Disks and buckets are then the same as after a restore, so a test of it would be `restored_relays_do_not_wait_for_objects_that_all_have_erased` with the opposite demand.
+Telling them apart takes a trace of each erasure in the bucket, which backups from release 0.6 would lack. That was not built.

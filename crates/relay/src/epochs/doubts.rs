@@ -53,8 +53,8 @@ impl Doubts {
         is_recent(self.restored_unix_s, unix_s)
     }
 
-    pub fn was_ever_restored(&self) -> bool {
-        self.restored_unix_s.is_some()
+    pub fn restored_unix_s(&self) -> Option<u64> {
+        self.restored_unix_s
     }
 
     /// Whether the relays cannot all have been restored, by this disk's own proof or the word of two that are sure.

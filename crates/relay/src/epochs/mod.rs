@@ -323,9 +323,9 @@ impl Epochs {
         self.sweep.follow(host, &self.memory);
     }
 
-    /// Or rebooted together with the other relays, which looks the same.
-    pub fn was_ever_restored(&self) -> bool {
-        self.memory.doubts.was_ever_restored()
+    /// When the node was last restored, or rebooted together with the other relays, which looks the same.
+    pub fn restored_unix_s(&self) -> Option<u64> {
+        self.memory.doubts.restored_unix_s()
     }
 
     fn handle_report(&mut self, host: &mut impl Host, from: NodeId, footing: Footing, report: Report) {

@@ -349,6 +349,32 @@ fn restored_relays_do_not_wait_for_objects_that_all_have_erased() {
 }
 
 #[test]
+fn an_object_that_all_lose_after_a_joint_reboot_does_not_pass_for_erased() {
+    let (mut world, ..) = stored(13);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(60));
+    RelayId::ALL.into_iter().for_each(|relay| world.bucket(relay).lose_all());
+    RelayId::ALL.into_iter().for_each(|relay| world.restart(relay));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!([0, 1, 2, 3, 4].map(|seat| status_at(&world, seat).bucket.unwrap().missing_objects), [3; 5]);
+}
+
+#[test]
+fn one_that_was_erased_before_a_restore_stays_excused_after_a_restart() {
+    let (mut world, ..) = stored(13);
+    for relay in RelayId::ALL {
+        world.power_off(relay);
+        world.bucket(relay).lose_all();
+    }
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(60));
+    RelayId::ALL.into_iter().for_each(|relay| world.restart(relay));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!([0, 1, 2, 3, 4].map(|seat| status_at(&world, seat).is_level), [true; 5]);
+}
+
+#[test]
 fn they_do_wait_for_those_that_peers_only_cannot_read() {
     let (mut world, ..) = stored(13);
     RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
@@ -357,6 +383,28 @@ fn they_do_wait_for_those_that_peers_only_cannot_read() {
     RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
     world.run_for(Duration::from_secs(60));
     assert_eq!(status_at(&world, 0).bucket.unwrap().missing_objects, 3);
+}
+
+/// An open bug. A slow listing stands in for millions of objects, and the samples miss one of many.
+#[test]
+#[should_panic(expected = "it goes unnoticed")]
+fn a_lost_object_is_soon_missed_although_a_comparison_takes_long() {
+    let mut world = with_buckets(13);
+    let ([ann], group) = team(&mut world);
+    for byte in 0..40 {
+        world.act(ann, |core| core.add_attachment(group.first_board(), &[byte; 2_000])).unwrap();
+    }
+    world.run_until("the bucket has them", |world| world.bucket(relay(0)).objects.len() == 40);
+    world.kill(ann);
+    world.run_for(Duration::from_secs(2));
+    world.bucket(relay(0)).delay = Duration::from_secs(25);
+    world.restart(relay(0));
+    world.run_for(Duration::from_secs(1));
+    world.run_until("it has compared them", |world| !status_at(world, 0).bucket.unwrap().is_unchecked);
+    world.bucket(relay(0)).delay = Duration::ZERO;
+    world.bucket(relay(0)).objects.pop_last();
+    let is_back = |world: &mut World| world.bucket(relay(0)).objects.len() == 40;
+    assert!(world.run_within(Duration::from_secs(330), is_back), "it goes unnoticed");
 }
 
 #[test]

@@ -46,8 +46,13 @@ impl Doubts {
         }
     }
 
-    pub fn forget(&mut self, topic: &Topic) {
-        self.0.remove(topic);
+    /// Returns whether it has had any.
+    pub fn forget(&mut self, topic: &Topic) -> bool {
+        self.0.remove(topic).is_some()
+    }
+
+    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+        self.0.iter().filter(|(_, doubts)| !doubts.is_empty()).map(|(topic, _)| topic)
     }
 
     /// Of each object that this relay ought to have.

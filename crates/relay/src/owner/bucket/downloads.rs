@@ -254,7 +254,7 @@ impl<S: Store> Shared<S> {
         if let [(topic, _)] = cursors
             && self.bucket.doubts.has_sought_in_vain(topic)
             && !self.bucket.failing.contains(&Call::Get)
-            && self.epochs.was_ever_restored()
+            && self.epochs.restored_unix_s().is_some()
             && self
                 .cx
                 .peers
@@ -339,8 +339,8 @@ impl<S: Store> Shared<S> {
 
     fn give_up(&mut self, name: String) {
         if let Some(wanted) = self.bucket.downloads.wanted.remove(&name) {
-            // Restored disks name objects that were erased after the backups. A new bucket's may be in the old one.
-            let may_be_erased = self.bucket.is_proven && self.epochs.was_ever_restored();
+            // A new bucket's may be in the old one.
+            let may_be_erased = self.bucket.is_proven && self.was_missed_at_restore(&wanted.topic);
             let prospect = match wanted.search.filter(|_| wanted.get == Get::Lost) {
                 Some(search) if search.denials == RELAYS - 1 => Prospect::Nowhere,
                 Some(search) if search.lacking.len() == RELAYS - 1 && may_be_erased => Prospect::Nowhere,

@@ -11,6 +11,7 @@ mod inheriting;
 mod inventory;
 mod job;
 pub mod objects;
+mod restored;
 mod timers;
 mod uploads;
 
@@ -29,6 +30,7 @@ pub use self::downloads::Reader;
 use self::inventory::Inventory;
 pub use self::job::{BucketDone, BucketJob};
 use self::job::{Outcome, Work};
+use self::restored::Compared;
 pub use self::timers::READER_WAITS;
 use self::uploads::Uploads;
 use super::rows::Table;
@@ -52,6 +54,7 @@ pub struct BucketState {
     pub(super) endpoint: Option<Hash>,
     /// Whether this is the bucket that last had all the node's objects.
     is_proven: bool,
+    compared: Compared,
     cache: Cache,
     uploads: Uploads,
     downloads: Downloads,
@@ -118,6 +121,7 @@ impl<S: Store> Owner<S> {
             endpoint: Some(settings.endpoint),
             is_proven: Table::Repairing.get(&shared.store, PROVEN_ROW)
                 == Some((settings.id, settings.endpoint)),
+            compared: Compared::load(&shared.store),
             cache: Cache::new(settings.cache_bytes),
             ..BucketState::default()
         };
@@ -142,6 +146,9 @@ impl<S: Store> Owner<S> {
             self.shared.bucket.failing.retain(|call| *call == Call::List);
         }
         self.shared.note_proven_bucket();
+        if has_all_rows && !self.shared.bucket.inventory.is_owed {
+            self.shared.note_missed_at_restore();
+        }
         self.shared.take_inventory();
         self.shared.check_one_object();
         if has_all_rows && self.has_all_records() {

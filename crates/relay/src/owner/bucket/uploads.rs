@@ -105,7 +105,7 @@ impl<S: Store> Shared<S> {
             objects::delete(&mut self.store, &topic, object);
             self.bucket.cache.remove(&name_of(&topic, object));
         }
-        self.bucket.doubts.forget(&topic);
+        self.forget_doubts(&topic);
         if !objects.is_empty() || self.bucket.uploads.contains(&topic) {
             self.review_after(topic, Duration::ZERO);
         }
@@ -234,7 +234,7 @@ impl<S: Store> Shared<S> {
 
     fn stop_waiting(&mut self, topic: Topic) {
         self.bucket.uploads.blobs.remove(&topic);
-        self.bucket.doubts.forget(&topic);
+        self.forget_doubts(&topic);
         Table::Unmatched.delete(&mut self.store, &topic.key());
     }
 }
