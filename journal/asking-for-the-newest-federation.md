@@ -24,7 +24,7 @@ The path names the hash of the founding keys, so only the holder of an earlier f
 ## A relay that is replaced under its own name
 
 Its nodes exit only because they lack the new key. If the operator gives them that key, nothing in the federation tells the change from a rotation, except that the map's version may go back.
-Exiting on that sign would stop a whole relay whose operator had signed a map just as its rotation passed. So such a node goes on, and one that the new map lacks exits after its handover.
+Exiting on that sign would stop a whole relay whose operator had signed a map just as its rotation passed. So such a node goes on, unless [that map has its number at another address](bugs/replaced-node-gets-the-new-key.md). One that the new map lacks exits after its handover.
 It no longer offers the votes that it keeps, because the new map's tenures cannot show who has voted since. That was found by reading, and has no test.
 
 ## Tests

@@ -32,6 +32,8 @@ const RUN_KEY: &[u8] = b"\xffrun";
 const ENDED_KEY: &[u8] = b"\xffended";
 /// The disk's counter when it began to list its runs.
 const LISTED_FROM_KEY: &[u8] = b"\xfflisted";
+/// The node's [`Place`] at its last start.
+const PLACE_KEY: &[u8] = b"\xffplace";
 
 /// The last sync that a run of the node reported.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +50,15 @@ struct Run {
     continues: Option<Proof>,
     /// The seat's first key, and the node's number.
     owner: (PublicKey, u16),
+}
+
+/// Where a map has the node.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    /// How many the seat has had.
+    keys: usize,
+    map_version: u64,
+    trunk_address: String,
 }
 
 struct Evidence<'a> {
@@ -117,6 +128,7 @@ pub fn open_store(
         "{} belongs to another node",
         data.display()
     );
+    keep_place(&mut store, home)?;
     let has_outlived_proof = list_run(&mut store, last_run.as_ref(), counter, proof)?;
     let (last_run, disk_counter) = (last_run.as_ref(), counter);
     let (boot, reason) =
@@ -125,6 +137,32 @@ pub fn open_store(
     let continues = proof.filter(|_| matches!(boot, Boot::Current | Boot::Unproven));
     store.put(RUN_KEY, encode(&Run { id, continues, owner }).into());
     Ok((store, boot))
+}
+
+/// A rotation keeps the map, and only a later map moves a node. So a new key whose map is no later, and has this
+/// number elsewhere, is a newcomer's. Its node would have a twin, and each would vote.
+fn keep_place(store: &mut impl Store, home: &Home) -> anyhow::Result<()> {
+    let (Some(info), seat) = (&home.info, home.charter.federation.operator(home.id.relay)) else {
+        return Ok(());
+    };
+    let place = Place {
+        keys: seat.keys.len(),
+        map_version: seat.map_version,
+        trunk_address: info.trunk_address.clone(),
+    };
+    if let Some(last) = store.get(PLACE_KEY).map(|row| decode::<Place>(&row)).transpose()? {
+        ensure!(
+            place.keys <= last.keys
+                || place.map_version > last.map_version
+                || place.trunk_address == last.trunk_address,
+            "this store is of the node at {}, whose relay has been replaced; {} is now at {}, and starts on an empty disk",
+            last.trunk_address,
+            home.name(),
+            place.trunk_address
+        );
+    }
+    store.put(PLACE_KEY, encode(&place).into());
+    Ok(())
 }
 
 /// Notes where the last run ended. Returns whether the proof is of a sync in an earlier run on this disk.

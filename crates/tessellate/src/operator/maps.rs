@@ -17,6 +17,7 @@ use super::description::parse_node;
 use super::fleet::{Answer, Fleet};
 use super::forming::show_nodes;
 use super::placement::{add, drain, give, rebalance, replace};
+use super::rivals;
 use super::seat::{Seat, SeatFiles};
 use super::status::{moves, obstacle_to_move, wait_until_safe};
 use crate::output;
@@ -163,6 +164,7 @@ fn ensure_at_rest(seat: Seat) -> anyhow::Result<Seat> {
         fleet.seat.settled().map_version == last,
         "your nodes have a newer map than this file; `operator merge` their federation.learned.toml first"
     );
+    rivals::ensure_no_rotation_has_passed(&fleet)?;
     Ok(fleet.seat)
 }
 

@@ -12,9 +12,9 @@ use tessellate_node::{Backing, Stance};
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{Features, NodeId, RelayId, RelaySigned};
+use tessellate_wire::{Features, NodeId, RelayId, RelaySet, RelaySigned};
 
-use super::fleet::ask_each;
+use super::fleet::{Fleet, ask_each};
 use super::status::POLL;
 
 /// Enough for nodes to start over after the last amendment.
@@ -54,6 +54,25 @@ pub fn ensure_none(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()>
             unheard.join(" and ")
         ),
     }
+}
+
+/// A proposal carries the relay's map, and `amend` may have checked that already. A later map would then be void.
+pub fn ensure_no_rotation_has_passed(fleet: &Fleet) -> anyhow::Result<()> {
+    let (caller, key) = (fleet.caller(), fleet.seat.keys.newest().public());
+    let federation = &caller.charter.federation;
+    if fleet.seat.operator().keys.contains(&key) || !federation.features.contains(Features::SAFEGUARDS) {
+        return Ok(());
+    }
+    let amendment = Amendment { follows: federation.keys_hash(), seat: caller.signer.relay, key };
+    let stances = at_each_relay(|relay| ask(&caller, relay, &amendment));
+    let backings = stances.iter().flatten().flat_map(|stance| stance.backings.iter().take(RELAYS));
+    let backings = backings.filter(|it| it.statement.amendment == amendment && it.is_current(federation));
+    ensure!(
+        RelaySet::from_iter(backings.map(|it| it.relay)).len() < MAJORITY,
+        "your new key has its endorsements, and would make this map void; `operator amend` first, with a new \
+         proposal if that one is refused"
+    );
+    Ok(())
 }
 
 /// Over half of the relay's own nodes must note it, so that any half has one of them. So must three other relays,

@@ -110,6 +110,18 @@ fn a_replaced_relays_node_fails_even_if_the_newcomer_has_none_of_its_number() {
 }
 
 #[test]
+fn so_does_one_that_is_given_the_key_of_a_newcomer_with_its_relays_name() {
+    let mut relays = Relays::start();
+    let (dir, keys) = (relays.cluster.dir.clone(), "--keys nodes/sydney-0/operator.keys");
+    operator(&dir, &format!("keygen --add {keys}")).expect(0);
+    let line = format!("describe {keys} --name sydney --node {}", free_address());
+    fs::write(dir.join("anew.toml"), operator(&dir, &line).expect(0)).unwrap();
+    let line = "propose-operator --federation federation.toml --replace sydney anew.toml";
+    pass(&relays, operator(&dir, line).expect(0));
+    assert_eq!(relays.exit_code(4), Some(1));
+}
+
+#[test]
 fn a_device_knows_a_new_operator_by_its_own_name() {
     let relays = Relays::start();
     let alice = relays.user("alice");
@@ -167,7 +179,7 @@ fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
         run("keygen --add --keys nodes/tokyo-0/operator.keys");
         fs::write(dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo")))).unwrap();
         REGIONS[..3].iter().for_each(|name| _ = run(&format!("endorse {} proposal.toml", seat(name))));
-        run(&format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address()));
+        run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()));
         relays.wait_until(|report| report.edition.map_versions[2] == 2);
         relays.kill((!is_running).then_some(2));
         operator(&dir, "amend --federation old.toml proposal.toml").expect_failure("a new proposal");
@@ -260,9 +272,50 @@ fn a_rotation_that_would_take_the_map_back_is_refused() {
     let proposal = run(&format!("propose-key {}", seat("tokyo"))).expect(0);
     fs::write(relays.cluster.dir.join("proposal.toml"), proposal).unwrap();
     REGIONS[..3].iter().for_each(|name| _ = endorse(name).expect(0));
-    run(&format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address())).expect(0);
+    run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()))
+        .expect(0);
     endorse("sydney").expect_failure("a new proposal");
     run("amend --federation federation.toml proposal.toml").expect_failure("a new proposal");
+}
+
+/// Tokyo's new key is applied to a file that no node has yet.
+fn rotation_on_its_way() -> Relays {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..0);
+    let run = |line: &str| operator(&relays.cluster.dir, line).expect(0);
+    run("keygen --add --keys nodes/tokyo-0/operator.keys");
+    fs::write(relays.cluster.dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo"))))
+        .unwrap();
+    REGIONS[..3].iter().for_each(|name| _ = run(&format!("endorse {} proposal.toml", seat(name))));
+    run("amend --federation old.toml proposal.toml");
+    relays
+}
+
+#[test]
+fn no_map_is_signed_that_a_rotation_on_its_way_would_void() {
+    let mut relays = rotation_on_its_way();
+    let dir = relays.cluster.dir.clone();
+    let run = |line: &str| operator(&dir, line);
+    let add = format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address());
+    run(&add).expect_failure("your new key has its endorsements");
+    run("merge --federation federation.toml old.toml").expect(0);
+    relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
+    run(&add).expect(0);
+    relays.wait_until(|report| report.edition.map_versions[2] == 2);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the map has gone back")]
+fn nor_is_one_void_that_is_signed_unchecked() {
+    let mut relays = rotation_on_its_way();
+    let dir = relays.cluster.dir.clone();
+    let run = |line: &str| operator(&dir, line).expect(0);
+    run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()));
+    relays.wait_until(|report| report.edition.map_versions[2] == 2);
+    run("merge --federation federation.toml old.toml");
+    relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
+    assert_eq!(relays.node(2).report().unwrap().edition.map_versions[2], 2, "the map has gone back");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use tessellate_wire::federation::NodeInfo;
 use self::node_list::NodeList;
 use self::steps::Step;
 use super::fleet::{Answer, Fleet, Whereabouts, ask_each};
+use super::rivals;
 use super::status::{POLL, bucket_obstacle, moves, obstacle_to_move, own_obstacle};
 use crate::output;
 
@@ -132,6 +133,7 @@ impl Run<'_> {
             }
             moves(report).filter(|_| !are_moves_stuck).or_else(|| obstacle(step, report))
         })?;
+        rivals::ensure_no_rotation_has_passed(self.fleet)?;
         let (mut map, nodes) = (steps::start(self.fleet.seat.operator(), &self.gone), self.nodes());
         step.change(&mut map, self.list)?;
         self.fleet.seat.set_lasting_name(map.lasting_name);
