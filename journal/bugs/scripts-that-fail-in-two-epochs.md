@@ -35,6 +35,6 @@ Before 0.7.0 we played three more of these scripts with 12 other seeds each.
 | `with_two_good_relays_and_an_empty_one` | 2 of 12 | Nothing. That stall of just over 3 s is an open bug. |
 | `a_crowd_goes_home_a_few_at_a_time` | In 2 of 72 runs, seven of twelve editors went home early. | The test was wrong. It wanted one to six of twelve random waits to end within 8 s, in a single run. It now wants that of the mean of six runs, allows one of them seven or eight, and wants all to be home after 30 s in each of them. |
 
-A later change of timing drew `with_two_good_relays_and_an_empty_one` again, and its one seed waited 3.03 s. In the trace a device dials two dead relays, reaches the far, empty one after 0.7 s, and then needs a handshake, a recall and a resend there. We saw no step that could safely go, so the stall stays.
-The script now plays 24 seeds, of which 3 or 4 miss the limit. A twin that is expected to fail demands 3 s of every run. The script itself demands that of the median, and 4 s of the worst, which is looser for its old seed.
+A later change of timing drew `with_two_good_relays_and_an_empty_one` again, and its one seed waited 3.03 s. In the trace a device dials two dead relays, reaches the far, empty one after 0.7 s, and then needs a handshake, a recall and a resend there. We saw no step that could safely go, and that was [a wrong guess](editors-wait-at-an-empty-relay.md).
+For a while the script demanded 3 s only of the median of 24 seeds, which was looser for its old seed. The stall is fixed, and it demands that of each.
 `a_slow_disk_does_not_delay_two_who_answer_each_other` passed by the same luck, although its bug is open, and now plays eight seeds.

@@ -102,6 +102,10 @@ impl Carrier {
         self.sender.untaken(topic)
     }
 
+    pub fn unsent_bytes(&self, topic: Topic) -> usize {
+        self.sender.unsent_bytes_of(topic)
+    }
+
     pub fn has_waiting(&self, topic: Topic) -> bool {
         self.sender.has_waiting(topic)
     }

@@ -191,7 +191,10 @@ impl Premises {
         if (is_late || self.asked < mark)
             && self.asked_at.is_none_or(|at| context.is_due(topic, at + LEAST_SPACING))
         {
-            let peer = quickest.filter(|_| !is_late && context.holdings.have_raced(topic, reachable, now));
+            // A relay that has lost its disk bears no witness, and one peer is then not enough.
+            let bears_witness = context.holdings.quickest(topic, [own].into_iter().collect()).is_some();
+            let peer = quickest
+                .filter(|_| !is_late && bears_witness && context.holdings.have_raced(topic, reachable, now));
             let relays = peer.map_or(reachable, |(peer, _)| [own, peer].into_iter().collect());
             if !peers.is_empty() {
                 let question = context.new_question();

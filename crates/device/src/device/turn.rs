@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::parts::WHOLE_BYTES;
 use tessellate_wire::{BoardId, Clock, Time, Topic};
 
 use super::Device;
@@ -352,19 +354,36 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    fn missing_at_relay(&self, board: &Board<D>) -> Option<Vec<Bytes>> {
+        let mut missing = board.missing_at_relay()?;
+        // A relay that hears a majority fetches them by itself.
+        if self.core.context.link.reachable().len() < MAJORITY {
+            missing.extend(board.own_missing_at_relay(&self.outbox).cloned());
+        }
+        Some(missing)
+    }
+
+    /// After an outage every editor hands in the same records, and its own edits wait behind them. So it starts
+    /// over once the relay has shown that it has most of them from another.
+    fn shorten_hand_in(&mut self, id: BoardId) {
+        let topic = Topic::Board(id);
+        let unsent = self.outbox.unsent_hand_in(&self.core.context, topic);
+        if unsent > WHOLE_BYTES
+            && let Some(missing) = self.boards.get(&id).and_then(|board| self.missing_at_relay(board))
+            && 2 * missing.iter().map(|record| record.len()).sum::<usize>() + WHOLE_BYTES < unsent
+        {
+            self.outbox.rewind(topic);
+        }
+    }
+
     fn permit(&mut self, id: BoardId) -> Permit {
         let topic = Topic::Board(id);
         let knows_epoch = self.subscriptions.knows_epoch(Topic::of_group(id.group));
+        self.shorten_hand_in(id);
         let missing = match self.boards.get(&id) {
             _ if !knows_epoch => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
-            Some(board) => board.missing_at_relay().map(|mut missing| {
-                // A relay that hears a majority fetches them by itself.
-                if self.core.context.link.reachable().len() < MAJORITY {
-                    missing.extend(board.own_missing_at_relay(&self.outbox).cloned());
-                }
-                missing
-            }),
+            Some(board) => self.missing_at_relay(board),
             None if self.outbox.has_entries(topic) => {
                 stored_kept(&mut self.core.context, id, &self.outbox.held(topic))
             }

@@ -42,6 +42,11 @@ impl Outbox {
         queue.copy.is_some_and(|copy| unsigned.any(|entry| entry.has_edit(copy)))
     }
 
+    /// Of the records that own edits may build on and the relay lacked, the bytes that have yet to leave.
+    pub fn unsent_hand_in<S: Store>(&self, context: &Context<S>, topic: Topic) -> usize {
+        self.queues.get(&topic).map_or(0, |queue| queue.unsent_hand_in(&context.carrier))
+    }
+
     pub fn held_back(&self, board: BoardId) -> Option<EditId> {
         let gate = self.queues.get(&Topic::Board(board))?.gate?;
         self.own_edits(board).rev().any(|(edits, ..)| edits.contains(gate)).then_some(gate)

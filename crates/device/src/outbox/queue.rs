@@ -78,6 +78,8 @@ pub(super) struct Queue {
     /// Rows before this number have been reported as local.
     reported: u64,
     starts_pass: bool,
+    /// What this pass has submitted behind the records that it has handed in, if there were any.
+    behind_hand_in: Option<usize>,
     /// How many submissions have been made, and how many of those had reached the relay at the last look.
     submissions: u64,
     taken: u64,
@@ -125,6 +127,7 @@ impl Queue {
             copy: None,
             reported: 0,
             starts_pass: true,
+            behind_hand_in: None,
             submissions: 0,
             taken: 0,
             progress_at: Time(0),
@@ -208,7 +211,7 @@ impl Queue {
     /// Starts a new pass from the first unsettled record.
     pub fn rewind(&mut self) {
         (self.sent, self.in_flight, self.starts_pass) = (0, 0, true);
-        (self.recall, self.stride) = Default::default();
+        (self.recall, self.stride, self.behind_hand_in) = Default::default();
     }
 
     /// The same, but what has reached the relay is only recalled.
@@ -445,6 +448,13 @@ impl Queue {
             }
         }
         self.submit(context, &mut buffer);
+        if !records.is_empty() {
+            self.behind_hand_in = Some(0);
+        }
+    }
+
+    pub fn unsent_hand_in(&self, carrier: &Carrier) -> usize {
+        self.behind_hand_in.map_or(0, |behind| carrier.unsent_bytes(self.topic).saturating_sub(behind))
     }
 
     pub fn starts_pass(&self) -> bool {
@@ -535,7 +545,11 @@ impl Queue {
                     ..frees
                 })
             });
-            context.send(Request::Submit { topic: self.topic, records, resend, frees });
+            let request = Request::Submit { topic: self.topic, records, resend, frees };
+            self.behind_hand_in
+                .iter_mut()
+                .for_each(|behind| *behind += tessellate_wire::codec::size_of(&request));
+            context.send(request);
         }
     }
 

@@ -144,6 +144,11 @@ impl Sender {
         self.waiting.iter().chain(&self.begun).map(|bulk| bulk.rest.len()).sum()
     }
 
+    pub fn unsent_bytes_of(&self, topic: Topic) -> usize {
+        let all = self.waiting.iter().chain(&self.begun);
+        all.filter(|bulk| bulk.topic == Some(topic)).map(|bulk| bulk.rest.len()).sum()
+    }
+
     /// Of all parts so far.
     pub fn sent_bytes(&self) -> u64 {
         self.window.sent
