@@ -10,9 +10,16 @@ With one client it took no edit: close it, open it again, and let a new outer pr
 **First fix.** A provider that the app had made kept its subdocument until it was destroyed. A later tester showed that edits after its client had closed were then stored nowhere, while the outer provider said `saved`.
 
 It leaked in the same way if the app destroyed that provider and then edited the subdocument, as the tester saw twice. The later tester needed no edit: it destroyed the provider with edits under way, or replaced the outer one.
-**Fix.** An outer provider never takes over a subdocument that the app has given a provider for another group, nor any inside it. It remembers the `guid`, since unloading, moving and Undo each make a new document. Edits that such a subdocument gets while it has no provider are `refused`, with an `error`, until it has one again. One whose client has closed counts as none.
+**Fix.** An outer provider never takes over a subdocument that the app has given a provider for another board, nor any inside it. It remembers the `guid`, since unloading, moving and Undo each make a new document. Edits that such a subdocument gets while it has no provider are `refused`, with an `error`, until it has one again. One whose client has closed counts as none.
 That tester also got `saved` for a subdocument's edit that a destroyed provider had never sent, from that provider and from a second one. Both now count it.
 
-**Cost.** An outer provider that is made while such a subdocument has content and no provider says `refused` too, since it cannot tell whether that content was saved.
+A third tester found four faults in that fix.
 
-**Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and the last five in `web/tests/subdocuments-node.test.ts`.
+| Fault | Mended by |
+|---|---|
+| A new outer provider said `refused`, and `close()` rejected, for a private subdocument that was saved and untouched. | A provider that ends notes whether it had sent everything, until the document next changes. |
+| The next outer provider took over one that had been unloaded. | The `guid` is remembered with the outer document, and not with its provider. |
+| One on another board of the same group was taken over, so its edits were saved where the app never looks. | Boards are compared, and not groups. |
+| Unloading it in the tick of an unsaved edit dropped that with no `error`. | The `error` comes all the same. |
+
+**Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and the last ten in `web/tests/subdocuments-node.test.ts`.

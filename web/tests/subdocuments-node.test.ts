@@ -153,7 +153,7 @@ test('so it does under a new outer provider, and once it has been unloaded', asy
   next.destroy();
 });
 
-test('one whose own provider was for the same group is taken over', async () => {
+test('one whose own provider was for the board that its guid names is taken over', async () => {
   const { page, outer, own } = await withPageOn((shared) => `${shared}/page`);
   page.getText().insert(0, 'shared');
   await outer.whenSaved();
@@ -186,4 +186,56 @@ test('no provider calls a subdocument’s edit saved that a destroyed one has no
     await assert.rejects(plain.whenSaved(), { code: 'refused-work' });
     plain.destroy();
   }
+});
+
+test('a private subdocument that was unloaded stays out of the group under the next outer provider', async () => {
+  const { doc, page, outer } = await withPageOn(() => client.createBoard());
+  page.destroy();
+  outer.destroy();
+  const next = new TessellateProvider(client, outer.board.id, doc, { subdocs: true });
+  const again = doc.getMap().get('page') as Y.Doc;
+  again.getText('text').insert(0, 'private');
+  assert.ok(!next.providerOf(again));
+  next.destroy();
+});
+
+test('nor is one taken over that the app keeps on another board of the group', async () => {
+  const { page, outer } = await withPageOn((shared) => `${shared}/other`);
+  page.getText('text').insert(0, 'elsewhere');
+  await assert.rejects(outer.whenSaved(), { code: 'refused-work' });
+  outer.destroy();
+});
+
+for (const isClosed of [false, true])
+  test(`a saved private subdocument is not refused once its ${isClosed ? 'client has closed' : 'provider is gone'}, until it is edited`, async () => {
+    for (const isEdited of [false, true]) {
+      const [owner, doc, page, note] = [
+        isClosed ? await openAnother() : client,
+        new Y.Doc(),
+        new Y.Doc(),
+        new Y.Doc(),
+      ];
+      doc.getMap().set('page', page);
+      page.getMap().set('note', note);
+      note.getText().insert(0, 'saved');
+      const own = new TessellateProvider(owner, await owner.createBoard(), page, { subdocs: true });
+      await own.whenSaved();
+      if (isClosed) await owner.close();
+      else own.destroy();
+      if (isEdited) note.getText().insert(0, 'not ');
+      own.destroy();
+      for (const subdocs of [false, true]) {
+        const outer = new TessellateProvider(client, await client.createBoard(), doc, { subdocs });
+        await (isEdited ? assert.rejects(outer.whenSaved(), { code: 'refused-work' }) : outer.whenSaved());
+        outer.destroy();
+      }
+    }
+  });
+
+test('the app hears of edits that go with a subdocument which it unloads', async () => {
+  const { page, errors } = await withPageOn(() => client.createBoard());
+  page.getText('text').insert(0, 'lost');
+  page.destroy();
+  await nextTask();
+  assert.match(String(errors), /has edits and no provider/);
 });

@@ -101,6 +101,10 @@ export class Courier {
     return this.state.saveState;
   }
 
+  get isAllSent(): boolean {
+    return !this.hasUnsent && !this.edits.areUnreported && !this.hasUnsendable;
+  }
+
   /** Whether the document holds something that will never be sent. */
   get hasGivenUp(): boolean {
     return this.hasLeftDocument && this.hasUnsent;
@@ -117,10 +121,11 @@ export class Courier {
     let mark: { opening: number; sequence: number } | undefined;
     return () => {
       if (['local', 'saved'].includes(this.saveState)) return true;
-      const isAllSent = !this.hasUnsent && !this.edits.areUnreported && !this.hasUnsendable;
       if (mark?.opening !== this.openings)
         mark =
-          isAllSent && this.hostStateVector ? { opening: this.openings, sequence: this.sequence } : undefined;
+          this.isAllSent && this.hostStateVector
+            ? { opening: this.openings, sequence: this.sequence }
+            : undefined;
       return !!mark && this.through >= mark.sequence && areCallsStored();
     };
   }

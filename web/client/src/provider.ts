@@ -4,6 +4,7 @@ import * as Y from 'yjs';
 
 import { check } from './arguments.js';
 import type { Board } from './board.js';
+import { noteAllSent, noteChosenBoard } from './chosen-boards.js';
 import type { Tessellate } from './client.js';
 import { giveOwnClientId } from './client-ids.js';
 import { Courier } from './courier.js';
@@ -14,12 +15,7 @@ import { prepareUndo } from './preparing-undo.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { StrandedSubdocuments, type Subdocuments, watchersOf } from './subdocuments.js';
-import {
-  DelegatedSubdocuments,
-  SyncedSubdocuments,
-  noteChosenBoard,
-  noteSynced,
-} from './synced-subdocuments.js';
+import { DelegatedSubdocuments, SyncedSubdocuments, noteSynced } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -85,6 +81,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly waits = new Set<() => boolean>();
   private toldSaveState: SaveState = 'saving';
   private isDestroyed = false;
+  private isReleased = false;
   private hasLoaded = false;
   /** The device had some of the board, and the document has got that. */
   private hasCopy = false;
@@ -354,6 +351,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Once it is destroyed or its client has closed. Timers would keep Node.js running, and the document in memory. */
   private readonly release = () => {
+    // After its client has closed, nothing goes anywhere.
+    if (!this.isReleased && this.courier.isAllSent) noteAllSent(this.doc);
+    this.isReleased = true;
     this.subdocuments.withdraw();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();

@@ -2,6 +2,7 @@
 
 import * as Y from 'yjs';
 
+import { chosenBoards, isAllSent, rememberChosenBoards } from './chosen-boards.js';
 import { giveOwnClientId } from './client-ids.js';
 import { TessellateError } from './errors.js';
 
@@ -88,9 +89,11 @@ export abstract class Subdocuments {
   protected strand(subdoc: Y.Doc): void {
     if (this.stranded.has(subdoc)) return;
     this.stranded.add(subdoc);
+    const reference = subdoc._item;
     // The app may be about to give it a provider, or to listen to a new one.
     queueMicrotask(() => {
-      if (!this.stranded.has(subdoc)) return;
+      const isUnloaded = subdoc.isDestroyed && reference?.deleted === false;
+      if (!this.stranded.has(subdoc) && !(isUnloaded && !isAllSent(subdoc))) return;
       this.onError(
         new TessellateError(
           'unsaved',
@@ -99,6 +102,17 @@ export abstract class Subdocuments {
       );
       this.onChange();
     });
+  }
+
+  protected subdocumentsAround(subdoc: Y.Doc): Y.Doc[] {
+    const parent = (subdoc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
+    return parent && parent !== this.doc ? [parent, ...this.subdocumentsAround(parent)] : [];
+  }
+
+  /** Whether all its content went to a board that the app chose for it, or for one around it. */
+  private isSavedElsewhere(subdoc: Y.Doc): boolean {
+    const docs = [subdoc, ...this.subdocumentsAround(subdoc)];
+    return isAllSent(subdoc) && docs.some((doc) => chosenBoards(this.doc, doc).length > 0);
   }
 
   private lookInside(doc: Y.Doc): void {
@@ -131,11 +145,12 @@ export abstract class Subdocuments {
     giveOwnClientId(subdoc);
     subdoc.on('afterTransaction', this.handleTransaction);
     if (this.isDeep) this.lookInside(subdoc);
-    this.notice(subdoc, subdoc.store.clients.size > 0, subdoc.shouldLoad);
+    this.notice(subdoc, subdoc.store.clients.size > 0 && !this.isSavedElsewhere(subdoc), subdoc.shouldLoad);
   };
 
   private readonly unwatch = (subdoc: Y.Doc) => {
     this.watched.delete(subdoc);
+    rememberChosenBoards(this.doc, subdoc);
     watchers.get(subdoc)?.delete(this);
     subdoc.off('subdocs', this.handleSubdocs);
     subdoc.off('afterTransaction', this.handleTransaction);

@@ -2,6 +2,7 @@
 
 import type * as Y from 'yjs';
 
+import { chosenBoards } from './chosen-boards.js';
 import { groupOf } from './group.js';
 import type { TessellateProvider } from './provider.js';
 import { Subdocuments } from './subdocuments.js';
@@ -23,13 +24,6 @@ export function noteSynced(subdoc: Y.Doc, provider: TessellateProvider, isSynced
   if (providers.size === Number(isSynced)) subdoc.emit('sync', [isSynced, subdoc]);
 }
 
-/** By document, the groups for which the app has ever given it a provider. */
-const chosenGroups = new WeakMap<Y.Doc, Set<string>>();
-
-export function noteChosenBoard(doc: Y.Doc, board: BoardId): void {
-  chosenGroups.set(doc, (chosenGroups.get(doc) ?? new Set<string>()).add(groupOf(board)));
-}
-
 export class SyncedSubdocuments extends Subdocuments {
   protected override readonly isDeep = true;
   readonly providers = new Map<Y.Doc, TessellateProvider>();
@@ -39,8 +33,6 @@ export class SyncedSubdocuments extends Subdocuments {
   private readonly unsent = new Set<Y.Doc>();
   /** Destroyed providers whose edits are not saved. */
   private readonly leaving = new Set<TessellateProvider>();
-  /** Unloading, moving and Undo each put a new document in a subdocument's place. */
-  private readonly privateGuids = new Set<string>();
   /** Those that were destroyed with the outer provider. */
   private last: TessellateProvider[] = [];
   private worst: { provider: TessellateProvider; state: SaveState } | undefined;
@@ -107,7 +99,7 @@ export class SyncedSubdocuments extends Subdocuments {
       // The new provider reports whatever the device holds of that board.
       for (const earlier of this.leaving)
         if (earlier.doc.guid === subdoc.guid && !earlier.hasGivenUp) this.leaving.delete(earlier);
-      this.providers.set(subdoc, this.provide(`${groupOf(this.board)}/${subdoc.guid}`, subdoc));
+      this.providers.set(subdoc, this.provide(this.boardOf(subdoc), subdoc));
     }
     this.due.clear();
     this.onChange();
@@ -143,7 +135,6 @@ export class SyncedSubdocuments extends Subdocuments {
   }
 
   protected override forget(subdoc: Y.Doc): void {
-    if (this.isPrivate(subdoc)) this.privateGuids.add(subdoc.guid);
     for (const one of this.stranded)
       if ([one, ...this.subdocumentsAround(one)].includes(subdoc) && this.stranded.delete(one))
         this.onChange();
@@ -154,15 +145,13 @@ export class SyncedSubdocuments extends Subdocuments {
 
   private readonly isKeptOut = (subdoc: Y.Doc) => this.isLeftToAnother(subdoc) || this.isPrivate(subdoc);
 
-  /** What the app has put into another group may not be for this one's members, also once its provider is gone. */
+  /** What the app has put on another board may not be for this group's members, and belongs there in any case. */
   private isPrivate(subdoc: Y.Doc): boolean {
-    const groups = [...(chosenGroups.get(subdoc) ?? [])];
-    return this.privateGuids.has(subdoc.guid) || groups.some((group) => group !== groupOf(this.board));
+    return chosenBoards(this.doc, subdoc).some((board) => board !== this.boardOf(subdoc));
   }
 
-  private subdocumentsAround(subdoc: Y.Doc): Y.Doc[] {
-    const parent = (subdoc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
-    return parent && parent !== this.doc ? [parent, ...this.subdocumentsAround(parent)] : [];
+  private boardOf({ guid }: Y.Doc): BoardId {
+    return `${groupOf(this.board)}/${guid}`;
   }
 
   private readonly retire = (subdoc: Y.Doc) => {
