@@ -28,9 +28,23 @@ A snapshot that releases a file of a version which its writers did not know is n
 
 A reader downloads each snapshot that others sign, within 64 bytes a second or once in four hours, and encodes its board twice. A command may wait for that before it exits. None of this is measured under load.
 
+## Signers
+
+At first signers did not audit, so a board with no further reader had only its second signer's check.
+
+| Option | Verdict |
+|---|---|
+| [A signer audits like any reader](auditing-snapshots-by-signers.patch) | Built. Five scripts of undoing failed. A signer that is still faulty objects, and answers with another wrong round. Readers were rebuilt twice instead of once, and one script's viewer no longer kept its good copy untouched. |
+| A signer audits when it next opens the board | Chosen. A fault in its memory has gone by then, and an upgrade may have mended its code. `a_signer_objects_to_its_own_wrong_snapshot` passes. |
+
+That costs a signer one download of the snapshot and one fold, within the same budget. A signer whose code is still faulty after a restart does begin such rounds, as it would for any reader's objection.
+Three scripts of undoing restart their signers before a person objects. They now have the signers waive their audit, so that the person's objection is still the only one.
+
+## Two stories
+
+A board whose logs a relay has forked was not audited, since its readers may rightly have followed different stories. The audit now judges it whenever the fold and the own board have reached the same edits of every stream, and otherwise tries again later.
+`a_reader_objects_although_a_relay_has_told_two_stories` shows it. On such a board, a snapshot that also understates how far it has read a stream passes for one of another story.
+
 ## What stays
 
-Signers do not audit, so a board with no further reader has only its second signer's check. A closed board is audited when it is next opened.
-[Letting signers audit](auditing-snapshots-by-signers.patch) takes one line, and `a_signer_objects_to_its_own_wrong_snapshot` then gets its edit back. It is not applied, since three of the 53 other scripts that were run then fail.
-One only lacks the simulator's excuse for a wrong snapshot. In `after_one_objection_every_member_gets_the_edit_back_and_right_boards_are_left_alone` the boards' rebuilds differ, and in `an_objection_that_comes_too_late_costs_no_device_its_good_copy` a good copy is lost or rebuilt. Neither is traced. Each audit would also cost a signer one more fold.
-A board whose logs a relay has forked is not audited, since its readers may rightly have followed different stories. That has no test yet.
+A closed board is audited when it is next opened. A signer that keeps its board open for the whole day makes no audit, which `so_does_one_that_keeps_the_board_open` shows.

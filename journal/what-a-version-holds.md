@@ -64,9 +64,9 @@ Letting every upload finish is simpler, but a file that overflows the quota coul
 One race remains. Two copies of a device can run at once, and one may list a version between the other's sync and its release.
 A release is the only way to free the chunks, and every fold takes it as the version's end. A listing can win in every order only once folds may differ from those of release 0.6.
 Even then a snapshot could free the blob before the listing arrives. Uploading again cannot mend it, since the group is full. Each copy would have to announce its step and sync before it acts, which adds a sync to every version and is not built.
-`so_does_a_copy_that_runs_while_the_listing_is_on_its_way` shows the race.
+So the race is left, and [the copy that has listed the version brings it back](bugs/two-copies-end-a-version.md).
 
-Three cheaper ways were weighed later, by reading only. Each could make that test pass and leave the bug.
+Three cheaper ways were weighed, by reading only. Each could make the race's test pass and leave the bug.
 
 | Option | Why it is no fix |
 |---|---|
@@ -93,3 +93,6 @@ Binding releases to admins would make the test pass, and protect nothing. Readin
 | Note that its attachments were absent, and remove them | The version must list its attachments itself. |
 
 The second and the last change what folds contain, so they need groups without release 0.6. Having an admin's device upload a wrongly ended version again needs no such change. But it works only if that device is online within the day, and it would bring back what an admin who has since been demoted had deleted.
+
+The first form of [bringing back a version that a copy has given up](bugs/two-copies-end-a-version.md) tried that by accident. It took the test's removal for such a release, the admin's device uploaded the version again, and `an_editor_with_changed_code_cannot_delete_a_version` passed.
+That was taken out. Changed code can leave the note out, or write an admin's note of a deletion, since readers cannot tell who was an admin when.

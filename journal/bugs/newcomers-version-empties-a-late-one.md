@@ -29,7 +29,8 @@ Testers then lost the file again on the real programs, each time since the newco
 | After the removal, Ann saves a version and deletes it. | 4 of 4 | That version has named the removal, so the newcomer does not count it. |
 
 [Two removals in one second](two-removals-in-a-second.md) did the same without a newcomer. A fifth way was found by reading: a late maker's own removal took the file from a version that had missed it.
+Another tester lost a restored file twice. A late version's absence covered all that others had saved since the restore. And an absence that a snapshot had dropped came back with the next removal, and covered a newcomer's version.
 
 **Fix.** Ticks no longer decide that a version lacks a file. Each version [says which removals its maker knew of](../what-a-version-holds.md#which-removals-a-maker-knew-of).
 
-**Tests.** The scripts in `crates/sim/tests/edits/versions/late_removals.rs` have all five ways. `every_version_holds_what_its_maker_had_on_the_board_also_in_a_corrected_fold` plays 400 random histories of three writers.
+**Tests.** The scripts in `crates/sim/tests/edits/versions/late_removals.rs` have all these ways. `every_version_holds_what_its_maker_had_on_the_board_also_in_a_corrected_fold` plays 400 random histories of three writers.

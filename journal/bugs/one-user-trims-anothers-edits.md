@@ -13,3 +13,6 @@ The tests are `a_newcomer_checks_what_later_shares_have_made_of_its_edits` and `
 **What stays.** If Cy runs 0.6, it reads nothing until it is upgraded or made a viewer.
 
 **Test.** `a_second_share_gets_no_writers_edits_trimmed_on_one_users_fold`.
+
+**Keeping more.** With 64 kept blobs in place of three, `so_does_one_of_a_later_share` passed, and so did the other scripts of hiding and trimming. It was not landed, since it only moves the limit, and a peer reads at most 160 notices and endorsements of a board. A node that missed a presentation for that reason could show hidden records.
+Each kept blob takes a board's size, so some limit must stay. Beyond it relays would have to refuse the share, or trim nothing until the absent writer returns.

@@ -21,4 +21,4 @@ A model tester found it. Bob adds a file offline and sends its id by chat. Ann p
 If an app may encode ids as it likes, a version that names the file and one that does not look alike to us. Holding it in both leaks from the second, and holding it in neither loses it from the first. So a fix needs a new call, by which the app names the file.
 
 **Many strings.** A board with over 16,384 strings that look like ids used to crowd the real one out. The limit now counts only strings that have left the board, so the hashes stay in proportion to it. `so_it_does_among_thousands_of_strings_that_look_like_ids` has 40,000.
-Beyond that a version still adds 256. With no limit, an app that rewrites 1,000 checksums an hour would add 150 MB a year to its snapshots, and fill its quota for good.
+Beyond that a version still adds 256, and begins with those that pass the check of an attachment's id. Every id of release 0.7 does, and one other string in 1,021. With no limit, an app that rewrites 1,000 checksums an hour would add 150 MB a year to its snapshots, and fill its quota for good.

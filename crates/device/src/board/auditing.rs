@@ -1,8 +1,10 @@
 //! Noticing a wrong snapshot.
 //!
-//! A device that has read the records under others' snapshot *audits* it. It folds the board as a newcomer would get it,
+//! A device that has read the records under a snapshot *audits* it. It folds the board as a newcomer would get it,
 //! and compares that with its own. The fold must have all that the own board had before it, and nothing that the own
 //! board lacks after it. Each snapshot builds on the last, so one audit covers all so far.
+//!
+//! A signer waits until it opens the board again. Whatever spoilt its fold would spoil its answer to the objection too.
 
 use std::time::Duration;
 
@@ -33,6 +35,8 @@ use crate::{Document, EditId, Store};
 pub(super) struct Auditing {
     board: BoardId,
     schedule: Schedule,
+    /// It owes an audit only for what it has signed since the board was opened.
+    is_put_off: bool,
     before: Option<Before>,
     pub folding: Option<Folding>,
 }
@@ -73,7 +77,7 @@ enum Verdict {
 impl Auditing {
     pub fn load<S: Store>(core: &Core<S>, board: BoardId) -> Auditing {
         let schedule = core.context.rows.get(&key(board)).unwrap_or_default();
-        Auditing { board, schedule, before: None, folding: None }
+        Auditing { board, schedule, is_put_off: false, before: None, folding: None }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -87,6 +91,11 @@ impl Auditing {
     /// It begins again as soon as it can.
     pub fn cancel(&mut self) {
         (self.before, self.folding) = (None, None);
+    }
+
+    #[cfg(feature = "faults")]
+    pub fn waive<S: Store>(&mut self, context: &mut Context<S>) {
+        self.reschedule(context, |schedule| schedule.owed = None);
     }
 
     pub fn note_signed<S: Store>(&mut self, context: &mut Context<S>, notice: &SnapshotNotice) {
@@ -107,12 +116,14 @@ impl Auditing {
         let spread_s = if content.is_caught_up { AUDITS_SPREAD.as_secs() } else { 0 };
         let due_s = context.calendar.best_guess() + spread_s * (256 + u64::from(context.stream.0[1])) / 256;
         let held = content.catalogue().kept_among(notice.releases.iter().copied());
+        self.is_put_off =
+            self.schedule.signed == Some(notice.blob) && (self.is_put_off || self.schedule.owed.is_none());
         self.reschedule(context, |schedule| {
             schedule.confirmed = Some(notice.blob);
             let frees_held = held.iter().any(|blob| !schedule.claimed.contains(blob));
             if content.skipped.distance_to(&notice.covers) == 0 && !frees_held {
                 schedule.owed = None;
-            } else if schedule.signed != Some(notice.blob) {
+            } else {
                 schedule.owed =
                     Some((schedule.owed.map_or(due_s, |(first_s, _)| first_s.min(due_s)), notice.bytes));
             }
@@ -128,7 +139,9 @@ impl Auditing {
         feed: &Feed,
         witnesses: &mut Witnesses,
     ) -> bool {
-        let Some((due_s, bytes)) = self.schedule.owed else { return (self.cancel(), false).1 };
+        let Some((due_s, bytes)) = self.schedule.owed.filter(|_| !self.is_put_off) else {
+            return (self.cancel(), false).1;
+        };
         if self.before.is_none() {
             let (Schedule { ended_s, pause_s, .. }, date) =
                 (&self.schedule, core.context.calendar.best_guess());
@@ -136,7 +149,7 @@ impl Auditing {
             let is_misdated = *ended_s > date || due_s > date + 2 * AUDITS_SPREAD.as_secs();
             let due_s = due_s.max(ended_s.saturating_add(*pause_s));
             let is_due = is_misdated || has_come(&mut core.context, self.board, due_s);
-            if !(is_due && witnesses.is_synced && feed.is_caught_up() && can_judge(core, content, feed)) {
+            if !(is_due && witnesses.is_synced && feed.is_caught_up() && can_judge(core, content)) {
                 return false;
             }
             self.before = Some(Before {
@@ -173,11 +186,11 @@ impl Auditing {
             Progress::Read(fold, inputs) if !is_comparable(content.footing, fold, inputs.round) => {
                 return Some(Verdict::Unknown);
             }
-            Progress::Read(fold, _) if can_judge(core, content, feed) => {
+            Progress::Read(fold, _) if can_judge(core, content) => {
                 if let Some(folded) = fold.finish(core) {
                     let has_newest =
                         self.schedule.confirmed.is_some_and(|blob| fold.base_blobs.contains(&blob));
-                    return Some(match before.compare(core, content, fold, &folded) {
+                    return Some(match before.compare(core, content, feed, fold, &folded) {
                         // A relay may offer a snapshot long after it has passed on the confirmation.
                         Verdict::Right(_) if !has_newest => Verdict::Unknown,
                         verdict => verdict,
@@ -223,16 +236,22 @@ impl Before {
         &self,
         core: &Core<S>,
         content: &Content<D>,
+        feed: &Feed,
         fold: &Fold,
         folded: &Snapshot,
     ) -> Verdict {
         let (own, theirs) = (&content.replica, &fold.replica);
+        // They may rightly have followed different stories of a relay's log, and then have different records.
+        let heads = [&self.heads, &feed.cursor.heads(), &folded.covers];
+        let is_forked = heads.into_iter().flatten().any(|(log, _)| log.is_branch());
         // Evidence or a blob can let a record count for one of them while it waits at the other.
         let is_fold_behind = self.streams.iter().any(|(stream, next)| {
-            theirs.next(stream) < *next && (stream.0 == core.id || theirs.is_held_up(stream))
+            theirs.next(stream) < *next && (is_forked || stream.0 == core.id || theirs.is_held_up(stream))
         });
-        let is_own_behind =
-            theirs.streams.iter().any(|(stream, next)| own.next(stream) < *next && own.is_held_up(stream));
+        let is_own_behind = theirs
+            .streams
+            .iter()
+            .any(|(stream, next)| own.next(stream) < *next && (is_forked || own.is_held_up(stream)));
         if is_fold_behind || is_own_behind || fold.cursor.distance_to(&self.heads) > 0 {
             return Verdict::Unknown;
         }
@@ -262,7 +281,7 @@ impl Before {
 }
 
 /// Whether the own board is exactly what the records that it has read make it.
-fn can_judge<S: Store, D: Document>(core: &Core<S>, content: &Content<D>, feed: &Feed) -> bool {
+fn can_judge<S: Store, D: Document>(core: &Core<S>, content: &Content<D>) -> bool {
     matches!(core.standing(content.board.group), Standing::Reader | Standing::Writer)
         && core.context.config.takes_snapshots
         && content.is_complete()
@@ -272,7 +291,6 @@ fn can_judge<S: Store, D: Document>(core: &Core<S>, content: &Content<D>, feed: 
         && !(content.must_read_afresh() || content.footing.is_objecting || content.state.may_have_rivals())
         && !content.replica.has_unreadable
         && content.replica.repeats.is_empty()
-        && feed.cursor.heads().iter().all(|(log, _)| !log.is_branch())
 }
 
 /// Not if an objection is open, the relay is behind, or the own board rests on a snapshot that has been undone.

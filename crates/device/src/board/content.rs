@@ -224,6 +224,10 @@ impl<D: Document> Content<D> {
         self.unapplied.is_empty() && self.state.is_whole()
     }
 
+    pub fn unapplied_updates(&self) -> impl Iterator<Item = &Bytes> {
+        self.unapplied.iter().map(|(.., update)| update)
+    }
+
     /// Whether the state stands for exactly what the streams say. It may hold an update that builds on one which
     /// never comes, once doubtful records have been searched for that.
     pub fn is_final(&self) -> bool {

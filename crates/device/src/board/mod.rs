@@ -141,6 +141,11 @@ impl<D: Document> Board<D> {
     }
 
     #[cfg(feature = "faults")]
+    pub fn waive_audit<S: Store>(&mut self, context: &mut Context<S>) {
+        self.full.iter_mut().for_each(|full| full.auditing.waive(context));
+    }
+
+    #[cfg(feature = "faults")]
     pub fn spoil(&mut self, update: Bytes) {
         self.spoil_snapshots(update.clone());
     }

@@ -9,7 +9,7 @@ use super::Board;
 use super::content::Content;
 use super::snapshot::Snapshot;
 use crate::Document;
-use crate::document::{Catalogue, Holding, with_catalogue};
+use crate::document::{Catalogue, Entry, Holding, with_catalogue};
 
 /// What a version is made of.
 pub(crate) struct BoardCopy {
@@ -22,6 +22,22 @@ pub(crate) struct BoardCopy {
 impl<D: Document> Board<D> {
     pub fn catalogue(&self) -> Catalogue {
         self.full.as_ref().map(|full| full.content.catalogue()).unwrap_or_default()
+    }
+
+    /// See [`Catalogue::listed_and_given_up`].
+    pub fn wrongly_ended_version(&self, blob: BlobId) -> Option<Entry> {
+        let content = &self.full.as_ref()?.content;
+        let mut catalogue = content.state.catalogue().clone();
+        // A release takes effect before the edits that came with it.
+        content
+            .unapplied_updates()
+            .flat_map(|it| Catalogue::in_update(it))
+            .for_each(|it| catalogue.merge(it));
+        catalogue.listed_and_given_up(blob).filter(|_| self.has_released(blob))
+    }
+
+    pub fn given_up_versions(&self) -> Vec<BlobId> {
+        self.full.iter().flat_map(|full| full.content.state.catalogue().given_up()).collect()
     }
 
     /// For a version that users who have joined by `epoch` may see.

@@ -117,7 +117,8 @@ impl<S: Store, D: Document> Device<S, D> {
         if matches!(&wait.stage, Stage::Streams(all) if !self.drafts.topics().any(|topic| all.contains(&topic)))
         {
             let uploads = self.outbox.topics_of(id).filter(|topic| matches!(topic, Topic::Blob(..)));
-            let own = uploads.filter(|topic| blob::is_stored(&self.core.context.rows, *topic));
+            let own =
+                uploads.filter(|topic| blob::is_stored(&self.core.context.rows, *topic) || is_draft(*topic));
             wait.stage = Stage::Uploads(own.collect());
         }
         if let Stage::Uploads(all) = &wait.stage {

@@ -29,6 +29,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&id).expect("the board is open").make_up_release(blob);
     }
 
+    /// Forgets the audit that an open board owes, like a device of release 0.6.
+    #[cfg(feature = "faults")]
+    pub fn waive_audit(&mut self, id: BoardId) {
+        self.boards.get_mut(&id).expect("the board is open").waive_audit(&mut self.core.context);
+    }
+
     /// For the simulator's checks: how many of its audits have led to an objection.
     #[doc(hidden)]
     pub fn wrong_snapshots(&self) -> u64 {

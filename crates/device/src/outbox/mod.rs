@@ -60,6 +60,9 @@ use crate::{EditId, Edits, Event, Store, blob};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
+    /// As in release 0.6.
+    #[cfg(feature = "faults")]
+    pub holds_versions_itself: bool,
     /// Groups whose edits are neither stored nor checked against signatures.
     pub light: Set<BoardId>,
     queues: Map<Topic, Queue>,

@@ -110,7 +110,7 @@ impl Outbox {
         if topic == Topic::Board(board) && self.own_edits(board).any(|(.., is_saved)| !is_saved) {
             self.credit_fenced(core, board);
         }
-        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        let Some(queue) = self.queues.get(&topic) else { return };
         let is_deleted =
             core.membership.group(board.group).is_some_and(|info| info.status == Status::Deleted);
         let may_hand_in = core.standing(board.group) == Standing::Reader;
@@ -122,7 +122,8 @@ impl Outbox {
             .membership
             .group(board.group)
             .is_some_and(|info| !matches!(info.status, Status::Joining | Status::Creating));
-        let context = &mut core.context;
+        self.keep_only_chunks(&mut core.context.rows, topic);
+        let (context, Some(queue)) = (&mut core.context, self.queues.get_mut(&topic)) else { return };
         let mut cargo: Vec<Cargo> = queue.entries.iter().map(|entry| entry.cargo.clone()).collect();
         let saved = queue.saved;
         let mut proofs: Vec<_> =

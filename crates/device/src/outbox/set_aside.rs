@@ -119,7 +119,7 @@ impl Outbox {
             context.emit(Event::Edits { board, edits, state: EditState::Saved });
             for (blob, entry) in Catalogue::in_update(&edit.update).unwrap_or_default().versions {
                 if entry.is_uploaded && aside.uploads.remove(&blob) {
-                    context.rows.delete(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
+                    context.rows.delete_all(&Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
                 }
             }
             saved.push(edit.update);
@@ -215,9 +215,10 @@ impl Outbox {
             let is_own =
                 entry.name.as_ref().is_some_and(|(_, maker)| *maker == core.membership.identity().user());
             let is_draft = rows.get_bytes(&Table::VersionDraft.of_topic(topic)).is_some();
-            if !((is_own || is_draft) && blob::is_stored(rows, topic)) {
+            if !(is_draft || is_own && blob::is_stored(rows, topic)) {
                 continue;
             }
+            self.keep_only_chunks(rows, topic);
             let mut kept = self.refused_version(rows, board, *blob);
             kept.merge(change.clone());
             rows.put(Table::RefusedUpload.of_topic(topic), &kept);
@@ -248,13 +249,22 @@ impl Outbox {
             let chunks: Vec<Cargo> =
                 core.context.rows.get(&Table::RefusedUpload.of_topic(topic)).unwrap_or_default();
             self.forget_refused_upload(&mut core.context.rows, board, blob);
-            for chunk in chunks {
-                // A chunk's row has its index for a number.
-                let Cargo::Chunk { index, .. } = chunk else { continue };
-                core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk);
-                self.enqueue(&mut core.context, topic, index, chunk);
-            }
+            self.requeue_chunks(&mut core.context, topic, chunks);
             core.context.errands.push_back(Errand::Reattach(board, blob));
+        }
+    }
+
+    pub(super) fn requeue_chunks<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        topic: Topic,
+        chunks: Vec<Cargo>,
+    ) {
+        for chunk in chunks {
+            // A chunk's row has its index for a number.
+            let Cargo::Chunk { index, .. } = chunk else { continue };
+            context.rows.put(Table::Outbox.numbered(topic, index), &chunk);
+            self.enqueue(context, topic, index, chunk);
         }
     }
 
@@ -274,7 +284,7 @@ impl Outbox {
     /// It is no longer reported. Its content stays.
     pub fn forget_refused_upload<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, blob: BlobId) {
         if self.set_aside.get_mut(&board).is_some_and(|aside| aside.uploads.remove(&blob)) {
-            rows.delete(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
+            rows.delete_all(&Table::RefusedUpload.of_topic(Topic::Blob(board, blob)));
         }
     }
 }

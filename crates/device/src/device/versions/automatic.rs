@@ -126,7 +126,9 @@ pub(super) fn surplus(catalogue: &Catalogue, date: u64) -> Set<BlobId> {
     let (mut seen, mut last_kept_s) = (Set::default(), None::<u64>);
     all.retain(|(_, Entry { is_uploaded, id, unix_s, name, .. })| {
         let age = date.abs_diff(*unix_s);
-        if !is_uploaded {
+        if catalogue.has_deleted(*id) {
+            return true;
+        } else if !is_uploaded {
             // Its listing may be on its way, so it goes no sooner than it would with that.
             return name.is_none() && age > OLDEST_S;
         } else if !seen.insert(*id) {

@@ -73,7 +73,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(epoch) = last_joined.filter(|_| blob.version_epoch() < last_joined) else { return Ok(true) };
         let Some(content) = self.compressed_version(id, blob)? else { return Ok(false) };
         self.disclose_attachments(id, &self.catalogue(id).held_by(&entry), epoch);
-        self.begin_upload(id, epoch, content, entry, Catalogue::default());
+        self.begin_upload(id, epoch, content, Entry { is_uploaded: false, ..entry }, Catalogue::default());
         Ok(true)
     }
 
@@ -138,11 +138,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 return self.outbox.set_versions_aside(
                     &mut self.core,
                     id,
-                    Catalogue::of_version(blob, entry),
+                    Catalogue::of_version(blob, Entry { is_uploaded: false, ..entry }),
                 );
             }
             (Standing::Reader | Standing::Out, _) => return self.drop_draft(id, blob),
             (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
+            (Standing::Writer, Upload::Refused) if entry.is_uploaded => return,
             (Standing::Writer, Upload::Refused) => return self.doubt_upload(id, blob),
             (Standing::Writer, Upload::Ended) => {
                 self.edit_catalogue(
@@ -190,7 +191,7 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(version)
     }
 
-    /// The edit that announces it also makes the `change`.
+    /// The edit that announces it also makes the `change`. The draft of an entry that has been listed is never given up.
     pub(super) fn begin_upload(
         &mut self,
         id: BoardId,
@@ -199,11 +200,10 @@ impl<S: Store, D: Document> Device<S, D> {
         entry: Entry,
         mut change: Catalogue,
     ) {
-        let entry = Entry { is_uploaded: false, ..entry };
         let blob = self.outbox.push_version(&mut self.core, id, epoch, &content.into());
         self.refused_versions.remove(&entry.id);
         self.core.context.rows.put(Table::VersionDraft.of_topic(Topic::Blob(id, blob)), &entry);
-        change.merge(Catalogue::of_version(blob, entry));
+        change.merge(Catalogue::of_version(blob, Entry { is_uploaded: false, ..entry }));
         self.edit_catalogue(id, change);
     }
 

@@ -107,6 +107,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn delete_version(&mut self, id: BoardId, version: VersionId) -> Result<EditId, Error> {
         self.check_admin(id)?;
         self.find_version(id, version)?;
+        self.edit_catalogue(id, Catalogue::deleting(version));
         Ok(self.end_versions(id, |_, entry| entry.id == version).expect("it has just been found"))
     }
 
@@ -129,10 +130,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let (joined, catalogue) = (self.own_joining(id), self.catalogue(id));
         let date = self.core.context.calendar.date();
         let surplus = date.map(|date| automatic::surplus(&catalogue, date)).unwrap_or_default();
-        let all = catalogue.versions.into_iter().filter(|(blob, _)| !surplus.contains(blob));
+        let has_ended = |blob, entry: &Entry| surplus.contains(blob) || catalogue.has_deleted(entry.id);
+        let all = catalogue.versions.iter().filter(|(blob, entry)| !has_ended(*blob, entry));
         // Blobs sort by their epochs, so each version is left with the one that the most members may read.
         let open = all.filter(|(blob, entry)| entry.is_uploaded && blob.version_epoch() >= Some(joined));
-        let by_id: BTreeMap<_, _> = open.map(|(blob, entry)| (entry.id, (blob, entry))).collect();
+        let by_id: BTreeMap<_, _> = open.map(|(blob, entry)| (entry.id, (*blob, entry.clone()))).collect();
         let mut listed = Vec::from_iter(by_id.into_values());
         listed.sort_by_key(|(_, entry)| (entry.unix_s, entry.tick));
         Ok(listed)

@@ -10,8 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessellate_wire::{BlobId, Hash, Set};
 
 use super::departures::is_list;
+use super::endings::is_ending;
 use super::notes::LASTING;
 use super::{Catalogue, Ticks};
+use crate::blob_name::passes_check;
 
 /// Such an id begins with this, and ends with the version's tick.
 const CLAIMED: [u8; 8] = *b"claimed ";
@@ -35,10 +37,11 @@ impl Catalogue {
         let unknown = ids.filter(|id| !self.attachments.contains_key(id) && !spent.contains(id));
         // Without a version, snapshots may have dropped those that this device still has.
         let known = if self.versions.is_empty() { BTreeMap::new() } else { self.claims() };
-        let mut keys = BTreeSet::from_iter(unknown.map(key_of));
+        let mut keys = Vec::from_iter(BTreeSet::from_iter(unknown.map(|id| (!passes_check(id), key_of(id)))));
         let room = (keys.len() + MAX_STALE_CLAIMS).saturating_sub(known.len()).max(MAX_FURTHER_CLAIMS);
-        keys.retain(|key| !known.contains_key(key));
-        let absences = BTreeMap::from_iter(keys.into_iter().take(room).map(|key| (key, LASTING)));
+        keys.retain(|(_, key)| !known.contains_key(key));
+        // Those come first that pass the check of an attachment's id, as one other string in a thousand does.
+        let absences = BTreeMap::from_iter(keys.into_iter().take(room).map(|(_, key)| (key, LASTING)));
         let id = BlobId::Short([CLAIMED, tick.to_be_bytes()].as_flattened().try_into().expect("16 bytes"));
         Catalogue::of_attachments(
             (!absences.is_empty()).then(|| (id, Ticks { absences, ..Ticks::default() })),
@@ -55,7 +58,8 @@ impl Catalogue {
 
     /// Those of real attachments.
     pub(super) fn notes(&self) -> impl Iterator<Item = (&BlobId, &Ticks)> {
-        self.attachments.iter().filter(|note| tick_in(note.0).is_none() && !is_list(*note))
+        let is_attachment = |blob: &BlobId| tick_in(blob).is_none() && !is_ending(blob);
+        self.attachments.iter().filter(move |note| is_attachment(note.0) && !is_list(*note))
     }
 
     /// Each with the earliest tick that it has.

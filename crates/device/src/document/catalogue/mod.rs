@@ -8,6 +8,7 @@
 //! file's rules are fixed. What devices write in it is in [`notes`].
 
 mod departures;
+mod endings;
 mod marks;
 mod notes;
 #[cfg(test)]

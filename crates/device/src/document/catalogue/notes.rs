@@ -50,6 +50,23 @@ impl Ticks {
         self.absences.iter().find(|(_, last)| **last == LASTING).map(|(removal, _)| *removal)
     }
 
+    /// Notes in a removal which restore it follows. That is an absence which ends before it begins, and so covers no
+    /// version. Folds keep it while any version holds the attachment.
+    fn naming_its_restore(mut self) -> Ticks {
+        self.absences.insert(u64::MAX - (self.removed - self.restored), self.removed);
+        self
+    }
+
+    /// Whether the last restore was unknown to all who have removed it since. The document then keeps the restore's
+    /// copy, since they have deleted only the original. A closed board names no restore, so its removal stands.
+    fn is_removed_unawares(&self) -> bool {
+        let named =
+            self.absences.iter().filter(|(key, removal)| **key > u64::MAX / 2 && **removal > self.restored);
+        let mut named = named.map(|(key, removal)| (*removal, removal.saturating_sub(u64::MAX - key)));
+        named.clone().any(|(removal, _)| removal == self.removed)
+            && named.all(|(_, known)| known < self.restored)
+    }
+
     fn with_absence_ending(mut self, last: u64) -> Ticks {
         self.absences.values_mut().filter(|end| **end == LASTING).for_each(|end| *end = last);
         self
@@ -124,16 +141,22 @@ impl Catalogue {
 
     /// Says that the attachment has left the board.
     pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
-        let ticks = self.attachments.get(&blob).cloned().unwrap_or_default();
+        let known = self.attachments.get(&blob);
+        let ticks = known.cloned().unwrap_or_default();
         let removed = self
             .last_version_tick()
             .max(ticks.restored.saturating_add(1))
             .max(unix_s.saturating_add(REMOVAL_SPREADS_S));
-        Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
+        let note = (!ticks.is_removed()).then_some(Ticks { removed, ..ticks });
+        let note = if known.is_some() { note.map(Ticks::naming_its_restore) } else { note };
+        Catalogue::of_attachments(note.map(|note| (blob, note)))
     }
 
     /// Moves each removal behind the versions whose makers did not know of it, and each addition ahead of those that name it.
     pub fn mended(mut self) -> Catalogue {
+        for ticks in self.attachments.values_mut().filter(|ticks| ticks.is_removed_unawares()) {
+            ticks.restored = ticks.removed;
+        }
         self.honour_marks();
         self.honour_departures();
         let explicit = self.explicit_ticks();
@@ -150,7 +173,7 @@ impl Catalogue {
     /// has no note of the removal, so the release stands for one.
     pub fn kept_among(mut self, released: impl IntoIterator<Item = BlobId>) -> Vec<BlobId> {
         let mut released = Vec::from_iter(released);
-        for blob in &released {
+        for blob in released.iter().filter(|blob| blob.version_epoch().is_none()) {
             self.attachments.entry(*blob).and_modify(|ticks| ticks.removed = ticks.removed.max(1));
         }
         let catalogue = self.mended();
@@ -169,7 +192,9 @@ impl Catalogue {
                 }
                 continue;
             };
-            if theirs.is_removed() && folded.holders(ticks).any(|(_, version)| !theirs.span(version)) {
+            let lacks_holder = || folded.holders(ticks).any(|(_, version)| !theirs.span(version));
+            if theirs.is_removed() && (theirs.is_removed_unawares() && !ticks.is_removed() || lacks_holder())
+            {
                 needed.attachments.insert(blob, ticks.clone());
             }
         }

@@ -72,9 +72,21 @@ fn the_edit_comes_back_although_the_only_writers_relay_hides_the_right_start() {
     }
 }
 
-/// A known issue: signers do not audit.
 #[test]
-#[should_panic(expected = "nobody has objected")]
+fn a_reader_objects_although_a_relay_has_told_two_stories() {
+    let (mut world, [ann, reader], group) = watched();
+    crate::stories::tell_stories(&mut world, group, &[(0, 1, "a"), (1, 1, "b")]);
+    world.run_for(ms(30_000));
+    lose_an_edit(&mut world, &[ann], group);
+    world.kill(ann);
+    world.run_for(ms(200_000));
+    assert!(world.device(reader).wrong_snapshots() > 0, "nobody has objected");
+    open(&mut world, ann, group);
+    world.run_for(ms(200_000));
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
 fn a_signer_objects_to_its_own_wrong_snapshot() {
     let mut world = world(2, |_| {});
     let ([ann], group) = team(&mut world);
@@ -82,4 +94,15 @@ fn a_signer_objects_to_its_own_wrong_snapshot() {
     mend(&mut world, &[ann], group);
     world.run_for(ms(200_000));
     assert!(latecomer_has_edit(&mut world, ann, group), "nobody has objected");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nobody has objected")]
+fn so_does_one_that_keeps_the_board_open() {
+    let mut world = world(2, |_| {});
+    let ([ann], group) = team(&mut world);
+    lose_an_edit(&mut world, &[ann], group);
+    world.run_for(ms(200_000));
+    assert!(world.device(ann).wrong_snapshots() > 0, "nobody has objected");
 }

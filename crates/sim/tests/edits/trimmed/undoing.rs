@@ -218,6 +218,7 @@ fn an_attachment_that_a_wrong_snapshot_has_released_is_kept_and_a_removed_one_is
     remove_attachment(&mut world, ann, group, removed);
     world.act(ann, |core| core.make_up_release(board, live));
     (0..2).for_each(|_| snapshot(&mut world, ann, group));
+    world.act(ann, |core| core.waive_audit(board));
     open(&mut world, viewer, group);
     mend(&mut world, &[ann], group);
     world.recover(viewer, group);

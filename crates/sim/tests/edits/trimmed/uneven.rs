@@ -19,6 +19,9 @@ fn lose_an_edit() -> (World, [Dev; 4], GroupId) {
     spoil(&mut world, &[ann, bob], group);
     write(&mut world, ann, group, 40);
     snapshot(&mut world, ann, group);
+    for signer in [ann, bob] {
+        world.act(signer, |core| core.waive_audit(group.first_board()));
+    }
     world.wipe(relay(2));
     world.start(relay(2));
     world.run_for(ms(60_000));

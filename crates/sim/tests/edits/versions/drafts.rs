@@ -119,8 +119,48 @@ fn a_backup_whose_upload_is_refused_leaves_the_listed_version_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the board has no version")]
 fn so_does_a_copy_that_runs_while_the_listing_is_on_its_way() {
+    let (mut world, [ann, ..], group) = two_running_copies();
+    world.stop_tampering();
+    world.run_for(ms(120_000));
+    assert_kept_as_left(&mut world, ann, group);
+}
+
+#[test]
+fn the_copy_that_has_listed_it_brings_it_back_after_days_away_unless_an_admin_has_deleted_it() {
+    for is_deleted in [false, true] {
+        let (mut world, [ann, bob, _], group) = two_running_copies();
+        world.kill(bob);
+        let version = list(&mut world, ann, group)[0].id;
+        if is_deleted {
+            world.act(ann, |core| core.delete_version(group.into(), version)).unwrap();
+        }
+        world.stop_tampering();
+        world.run_for(ms(60_000));
+        (0..2).for_each(|_| super::named::erase_what_is_released(&mut world, ann, group));
+        world.start(bob);
+        sync(&mut world, bob, group);
+        world.run_for(ms(60_000));
+        match is_deleted {
+            true => assert_eq!(super::stored(&mut world, group), []),
+            false => assert_kept_as_left(&mut world, ann, group),
+        }
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the board has no version")]
+fn it_comes_back_although_that_copy_never_returns() {
+    let (mut world, [ann, bob, _], group) = two_running_copies();
+    world.destroy(bob);
+    world.stop_tampering();
+    world.run_for(ms(120_000));
+    assert_kept_as_left(&mut world, ann, group);
+}
+
+/// The second writer's version is saved. The release by which its copy has given that up is held back.
+fn two_running_copies() -> (World, [Dev; 3], GroupId) {
     const QUOTA: usize = 1 << 20;
     let mut world = super::named::world(3, QUOTA as u64);
     let ([ann, bob], group) = team(&mut world);
@@ -141,9 +181,7 @@ fn so_does_a_copy_that_runs_while_the_listing_is_on_its_way() {
     stall_edits(&mut world, vec![copy]);
     crate::trimmed::remove_attachment(&mut world, ann, group, video);
     await_saved(&mut world, bob, group, version).unwrap();
-    world.stop_tampering();
-    world.run_for(ms(120_000));
-    assert_kept_as_left(&mut world, ann, group);
+    (world, [ann, bob, copy], group)
 }
 
 fn stall_edits(world: &mut World, devices: Vec<Dev>) {

@@ -300,3 +300,64 @@ fn save_between_removals(phase_ms: u64, gap_ms: u64) {
     (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
     assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
 }
+
+#[test]
+fn a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board() {
+    for is_first_version_deleted in [false, true] {
+        let (mut world, [ann, bob], group) = scene();
+        let photo = add_attachment(&mut world, ann, group, 1_000);
+        let first = save(&mut world, ann, group).unwrap();
+        sync(&mut world, bob, group);
+        world.isolate(bob);
+        remove_attachment(&mut world, ann, group, photo);
+        world.run_for(ms(2_000));
+        remove_attachment(&mut world, bob, group, photo);
+        restore(&mut world, ann, group, first);
+        world.settle();
+        if is_first_version_deleted {
+            world.act(ann, |core| core.delete_version(group.into(), first)).unwrap();
+        }
+        (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+        assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+        let guest = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
+        assert_eq!(read_attachment(&mut world, guest, group, photo), Ok(1_000));
+        remove_attachment(&mut world, guest, group, photo);
+        assert_eq!(read_attachment(&mut world, guest, group, photo), Err(Error::NoSuchAttachment));
+    }
+}
+
+#[test]
+fn a_late_version_takes_no_restored_attachment_from_those_saved_since() {
+    let (mut world, [ann, bob], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    let first = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    world.settle();
+    sync(&mut world, bob, group);
+    world.isolate(bob);
+    super::answer(&mut world, bob, |core| core.save_version(group.into(), "late")).unwrap();
+    restore(&mut world, ann, group, first);
+    save(&mut world, ann, group).unwrap();
+    world.act(ann, |core| core.delete_version(group.into(), first)).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    world.settle();
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}
+
+#[test]
+fn an_absence_that_a_snapshot_has_forgotten_takes_nothing_from_a_newcomers_version() {
+    let (mut world, [ann, _], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    let first = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    save(&mut world, ann, group).unwrap();
+    restore(&mut world, ann, group, first);
+    (0..2).for_each(|_| delete_the_last(&mut world, ann, group));
+    snapshot(&mut world, ann, group);
+    let guest = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
+    save(&mut world, guest, group).unwrap();
+    remove_attachment(&mut world, ann, group, photo);
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}

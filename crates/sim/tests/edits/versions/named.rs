@@ -240,3 +240,21 @@ fn restored_relays_list_a_later_version_only_once_a_writer_that_has_it_is_back()
     assert_eq!(super::list(&mut world, bob, group)[0].name.as_deref(), Some(tessellate_sim::PLAINTEXT));
     assert_eq!(view(&mut world, bob, group, version)["note"], "work");
 }
+
+#[test]
+fn a_deletion_ends_a_version_that_another_admin_has_opened_meanwhile() {
+    let mut world = world(8, u64::MAX);
+    let ([ann, bob], group) = team(&mut world);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    let version = save(&mut world, ann, group).unwrap();
+    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
+    sync(&mut world, bob, group);
+    world.isolate(bob);
+    world.act(bob, |core| core.delete_version(group.into(), version)).unwrap();
+    answer(&mut world, ann, |core| Ok(core.open_version(group.into(), version)?.then_some(()))).unwrap();
+    await_saved(&mut world, ann, group, version).unwrap();
+    world.settle();
+    assert_eq!(list(&mut world, guest, group), [], "it is still listed");
+    erase_what_is_released(&mut world, ann, group);
+    assert_eq!(stored(&mut world, group), []);
+}
