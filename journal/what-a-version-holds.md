@@ -79,7 +79,7 @@ Three cheaper ways were weighed, by reading only. Each could make the race's tes
 A snapshot can release a held file, if two writers of release 0.6 sign it or the version's maker is offline. [An audit](auditing-snapshots.md) then objects, and the new round takes the release back.
 After a day that cannot work. To everyone else, a maker that is cut off looks like one that has made no version, and relays have promised to erase a removed file.
 
-Relays are told of 32,768 held attachments at most. They search that list for each fetch, so a longer one needs a row for each hold. No test shows the limit, since the work of removing grows with the square of the count.
+Relays are told of 32,768 held attachments at most. They search that list for each fetch, so a longer one needs a row for each hold. `a_snapshot_names_every_attachment_that_versions_hold` shows the limit. No script reaches it, since the work of removing grows with the square of the count.
 
 ## Why an editor with changed code can still end a version
 

@@ -8,6 +8,6 @@
 
 **Fix.** A deletion also notes the version's id. No device of release 0.7 lists such a version, and the next writer that syncs releases its other blobs.
 
-**Test.** `a_deletion_ends_a_version_that_another_admin_has_opened_meanwhile`.
+**Test.** `a_deletion_ends_a_version_that_another_admin_has_opened_meanwhile`. The tester's script now passes on the real programs, in both orders.
 
 **Cost.** One more small edit, and about 22 bytes in snapshots for good. A note that ended with the board's last version would miss an opening that arrives after that.

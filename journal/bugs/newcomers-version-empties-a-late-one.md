@@ -34,3 +34,4 @@ Another tester lost a restored file twice. A late version's absence covered all 
 **Fix.** Ticks no longer decide that a version lacks a file. Each version [says which removals its maker knew of](../what-a-version-holds.md#which-removals-a-maker-knew-of).
 
 **Tests.** The scripts in `crates/sim/tests/edits/versions/late_removals.rs` have all these ways. `every_version_holds_what_its_maker_had_on_the_board_also_in_a_corrected_fold` plays 400 random histories of three writers.
+On the real programs, the testers' scripts for deleted versions kept the file in six runs of six, and that for two removals in both runs whose pause came in time.

@@ -9,7 +9,7 @@
 **Fix.** A removal from an open board names the last restore that it knows. If no removal since the last restore knew of it, the restore stands. A snapshot's writers publish that like any other correction.
 Dating the restore instead would leave the loss whenever Bob's clock is the later one.
 
-**Test.** `a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board`.
+**Test.** `a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board`. The tester's script now keeps the file on the real programs.
 
 **Cost.** About 15 bytes in each removal's note.
 

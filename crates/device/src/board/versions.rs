@@ -127,3 +127,30 @@ impl Snapshot {
         Catalogue::in_update(&self.state).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::Hash;
+
+    use super::*;
+    use crate::VersionId;
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "relays are not told of all")]
+    fn a_snapshot_names_every_attachment_that_versions_hold() {
+        let blobs =
+            Vec::from_iter((0..=MAX_BOARD_HOLDS).map(|number| BlobId::Long(Hash::of("file", &number).0)));
+        let entry =
+            Entry { is_uploaded: true, id: VersionId([1; 16]), tick: 1, unix_s: 1, bytes: 1, name: None };
+        let mut catalogue =
+            Catalogue::of_version(BlobId::of(Hash([1; 32]), BlobId::version_stream(1)), entry);
+        blobs.iter().for_each(|blob| catalogue.merge(catalogue.removing(*blob, 2)));
+        let (covers, streams, pending, retired, fragments) = Default::default();
+        let snapshot =
+            Snapshot { covers, streams, pending, state: catalogue.into_update().into(), retired, fragments };
+        assert_eq!(snapshot.catalogue().holds().count(), blobs.len());
+        let named = snapshot.releases_and_holds().1.len() + snapshot.further_holds().len();
+        assert_eq!(named, blobs.len(), "relays are not told of all");
+    }
+}
