@@ -19,3 +19,5 @@ The test is `a_device_stays_though_a_second_revoker_knows_neither_it_nor_the_fir
 **After a revocation by 0.6.** A second revoker did not read the directory first if it spared only its own chain, if it had no majority, or if its session was dead without its knowing.
 One that spares more than itself now waits for a majority's answer, or without a majority for all that its own relay holds. That costs a round trip, and the test is `so_does_one_that_release_0_6_has_kept`.
 It cannot name a device of which no relay in reach has heard, as `so_does_one_of_which_the_relays_in_reach_have_not_heard` shows. Waiting for a majority would narrow that to a race, but would leave a thief alone for as long as an outage lasts.
+We [tried that wait](kept-device-is-revoked.patch). The second revoker then sent nothing for the 60 s that the test gave it in the partition, so the lost laptop stayed trusted there. A device that falls can be linked again, so we kept the prompt revocation.
+A whole fix would judge a device by each list alone, in place of the names that they share. Directories have no versions, so relays and devices of 0.6 would then disagree with newer ones on who is revoked.

@@ -40,7 +40,11 @@ The earlier signs of being behind stay. They also cover a renewal that the share
 `a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text`, `a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off`,
 `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.
 
-**More than 32 boards.** `a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space` is expected to fail. Three ways out were weighed, and none was built, since each trades a short wait for a leak or for little.
+**More than 32 boards.** `a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space` is expected to fail. We [tried naming 1,024 boards](lagging-relay-serves-deleted-text.patch), and that test's guest then read all 34.
+But the names take up to 19,459 bytes, in the roster and in the intent for each added user, where the largest add leaves 1 KiB. Release 0.6 refuses such an intent, so the limit would have to follow the group's rules, and a mistake there splits a group to spare a wait.
+A space may also have 10,000 boards. A whole fix would put the names in a record of their own, which the add names by its hash and relays must hold before they vote.
+
+Three other ways were weighed and not built, since each trades a short wait for a leak or for little.
 
 | Option | Against it |
 |---|---|

@@ -7,7 +7,10 @@ These were stated limits of 0.4.0, found by reading the rules. None loses data. 
 No two leaves may share a key, so the add leaves that device out, and it must ask a member for a seat. Both leaves are well signed, and nothing shows whose key it is.
 Another published package does not help, since the member can copy them all. A fix needs each leaf to prove that it holds its encryption key, which is a new version of the rules.
 
-We looked for a way round that, and built none. Only published packages would need the proof, if a leaf that has one evicted a leaf that has none. But an X25519 key cannot sign, so that takes XEdDSA or keys derived from Ed25519 ones inside mls-rs's key generation.
+We built a way round that, and [kept it as a patch](limits-of-seats-and-links.patch). The committer decides adds before requests for a seat, which needs no new rule.
+The newcomer then gets its seat if the copy comes in the same epoch. It still waits if the copy came an epoch earlier, and the member can choose when to send it. So the patch would only cost a second draft.
+
+We did not build the proof. Only published packages would need the proof, if a leaf that has one evicted a leaf that has none. But an X25519 key cannot sign, so that takes XEdDSA or keys derived from Ed25519 ones inside mls-rs's key generation.
 It would also gain little: the same member can commit the add with a useless Welcome, after which the newcomer waits in the same way.
 
 `a_member_who_takes_the_key_of_a_published_package_keeps_no_device_waiting`

@@ -13,6 +13,9 @@ A deleter now skips that pause once it has deleted nothing for 1 s. It may be ah
 The renewal is stored as due, so a command makes it before it exits, and a board that has been closed is opened for it. The link is now looked for at the deletion, since a board that was closed before its sync never learned of it.
 No guest waits for anything. The cost is that burst, at most twice the rate above after it, and up to a second and a snapshot for a command that deletes while a link is open.
 
+On the real programs, a guest who joined just after each of eight commands stored the overwritten text six times before this fix, and never after it. Such a command took 1.1 s in place of 0.1 s.
+In the simulator, 80 deletions about 2 s apart on a board of 80 kB led to 79 snapshots in place of 8, and to 160 with two deleters. Under a quota of 400 kB, the slowest save took 0.11 s either way.
+
 | Option | Against it |
 |---|---|
 | No pause at all | A drag would upload the board without end. |

@@ -11,6 +11,7 @@
 That uncovered a second fault. A keeper offered one part of its shards at a time, and an heir releases a part only when it has recovered every group. An heir that needed two parts therefore waited for ever. An offer now names them all.
 
 **Tests.** In the simulator: `a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it_had`, `a_node_that_gives_shards_up_after_missing_a_map_hands_over_their_votes` and `an_heir_that_was_down_for_two_maps_gets_the_votes_of_both`. `a_node_that_slept_through_another_owners_votes_does_not_offer_its_own` guards the other side. Odd moving seeds now put an unseen map before each move.
+A keeper also disowns its votes when its seat is taken anew, since the maps are then counted from the start. Without that, the group forks in `nor_does_one_that_kept_its_votes_from_before_the_seat_was_taken_anew`.
 
 ## The design that lost
 
