@@ -24,3 +24,5 @@ A larger first window would have saved a round trip too, but it is sized for 64 
 **Test.** The script demands 3 s of each of 24 seeds again, its old one included.
 
 **Cost.** While a hand-in is on its way, each turn looks through the kept records. At a relay that is catching up, such a question costs up to five signatures in place of two.
+
+**A mistake on the way.** The first form also started over when the device had dropped the records for a copy of its own. `an_edit_stays_unsaved_while_a_full_quota_keeps_out_the_copy_of_its_premise` then failed, because the shorter upload let the copy in. A pass that awaits such a copy is now left alone.

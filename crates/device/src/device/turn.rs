@@ -368,7 +368,9 @@ impl<S: Store, D: Document> Device<S, D> {
     fn shorten_hand_in(&mut self, id: BoardId) {
         let topic = Topic::Board(id);
         let unsent = self.outbox.unsent_hand_in(&self.core.context, topic);
+        // Records also stop being missing once the device has published a copy, which the relay has yet to get.
         if unsent > WHOLE_BYTES
+            && !self.outbox.awaits_copy(id)
             && let Some(missing) = self.boards.get(&id).and_then(|board| self.missing_at_relay(board))
             && 2 * missing.iter().map(|record| record.len()).sum::<usize>() + WHOLE_BYTES < unsent
         {
