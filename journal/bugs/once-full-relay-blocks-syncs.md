@@ -20,10 +20,10 @@ The other waits for three relays stay. A trim deletes, so it should wait. A note
 
 The heads were at first only in memory, so a node that had restarted still waited for a third peer if one that made an offer was down.
 
-**Fix.** Once `safeguards` is on, a topic's row has them too. That may take 8 MiB of the reserve, which is about 25,000 offers. After that a row that changes loses its heads, and gets them back as soon as there is room.
+**Fix.** Once `safeguards` is on, a topic's row has them too. That may take 8 MiB of the reserve, which is about 25,000 further offers of boards that it has listed. A board's first offer is charged only for its heads, since it gets a row in any case. After that a row that changes loses its heads, and gets them back as soon as there is room.
 Leaving older heads in it would have let the node call a board complete without a later edit that it had turned away.
 
 **What remains.** A node that has spent that share, and restarts before it has room, waits for a third peer as before. A disk with no room cannot remember offers without end, and forgetting them gives a wrong answer.
-`so_it_does_after_a_restart_that_follows_thirty_thousand_offers` shows that, and is expected to fail.
+`so_it_does_if_each_of_those_boards_has_grown_again` shows that, and is expected to fail. `so_it_does_after_a_restart_that_follows_thirty_thousand_offers`, with one offer for each board, failed too while first offers were charged in full.
 
 **Tests.** `so_it_does_after_a_restart` and `a_restarted_relay_remembers_the_last_edit_that_it_turned_away`, in `full_disks.rs`.

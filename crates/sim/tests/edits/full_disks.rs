@@ -275,26 +275,30 @@ fn so_it_does_after_a_restart() {
     assert_first_relay_bears_witness(world, bob, group);
 }
 
+#[test]
+fn so_it_does_after_a_restart_that_follows_thirty_thousand_offers() {
+    assert_witness_after_thirty_thousand_offers(1);
+}
+
 /// It has no room left to note how far the offers of Ann's edit reached.
 #[test]
 #[should_panic(expected = "the board stayed unsynced")]
-fn so_it_does_after_a_restart_that_follows_thirty_thousand_offers() {
+fn so_it_does_if_each_of_those_boards_has_grown_again() {
+    assert_witness_after_thirty_thousand_offers(2);
+}
+
+fn assert_witness_after_thirty_thousand_offers(rounds: usize) {
     let mut world = World::new(6);
     let ([ann, bob], group) = team(&mut world);
     let other = world.group_of(ann, &[]);
     move_to(&mut world, ann, relay(4));
     world.distrust(relay(4));
     set_full(&mut world, 0, group, true);
-    for number in 0..30_000 {
+    for number in 0..rounds * 30_000 {
         let (log, records) = (LogId { relay: relay(4), run: 1 }, Records::one(b"x"));
-        let topic = tessellate_wire::Topic::Board(tessellate_sim::nth_board(other, number));
-        crate::liars::tell_in(
-            &mut world,
-            relay(0),
-            topic,
-            Run { log, after: Head::START, records },
-            Vec::new(),
-        );
+        let (board, after) = (number % 30_000, Head { position: number as u64 / 30_000, ..Head::START });
+        let topic = tessellate_wire::Topic::Board(tessellate_sim::nth_board(other, board));
+        crate::liars::tell_in(&mut world, relay(0), topic, Run { log, after, records }, Vec::new());
         world.run_for(Duration::from_micros(200));
     }
     let edit = world.set(ann, group, "key", "1");

@@ -123,7 +123,7 @@ impl Reserve {
             let before = offered.clone();
             raise(offered, heads.to_vec());
             if is_new || *offered != before {
-                self.note(shared, topic);
+                self.note(shared, topic, is_new);
             }
         }
         if self.tellers.insert(teller) && shared.cx.federation.features.contains(Features::SAFEGUARDS) {
@@ -143,7 +143,7 @@ impl Reserve {
         self.told = Set::default();
         if !self.is_reached {
             let due: Vec<Topic> = self.unnoted.iter().copied().take(REVIEWED_PER_TICK).collect();
-            due.into_iter().for_each(|topic| self.note(shared, topic));
+            due.into_iter().for_each(|topic| self.note(shared, topic, false));
         }
         // During a repair the list is all that keeps the node from vouching for those topics.
         let is_due = |at: &Time| follower.has_made_up_for(&shared.cx.peers, *at) && !follower.is_repairing();
@@ -165,12 +165,14 @@ impl Reserve {
     }
 
     /// The topic's row has all that was offered, or else no heads. Older ones would end its gap too soon.
-    fn note<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic) {
+    fn note<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic, is_new: bool) {
         let (store, heads) = (&mut shared.store, &self.offered[&topic]);
         if self.noted_bytes < NOTES_SHARE_BYTES
             && shared.cx.federation.features.contains(Features::SAFEGUARDS)
         {
-            self.noted_bytes += if self.is_reached { codec::size_of(heads) + RUN_BYTES } else { 0 };
+            // A new topic gets its row in any case, and the list's length bounds those.
+            let bytes = codec::size_of(heads) + if is_new { 0 } else { RUN_BYTES };
+            self.noted_bytes += if self.is_reached { bytes } else { 0 };
             self.unnoted.remove(&topic);
             Table::TurnedAway.put(store, &topic.key(), &(topic, heads));
         } else if self.unnoted.insert(topic) {
