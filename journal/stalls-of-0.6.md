@@ -37,7 +37,7 @@ They are as they stood at 230106d0, and are not kept up to date. Figures are fro
 - **Editors stall for 3.6 to 6.8 s when two relays fail and two of the rest are starved.** `editors_carry_on_when_two_of_the_three_relays_that_are_left_are_starved`
 - **Editors stall for 3 to 8 s in one run of three when a healthy relay restarts, or loses its disk, beside three starved ones.** `editors_carry_on_through_such_restarts_in_every_run`
 - **Editors stall for 6 to 8 s after an outage if all five relays are starved.** `editors_carry_on_as_soon_as_five_starved_relays_return`
-- **Editors stall for 3 to 3.2 s in about one run of three when two relays and an empty one return after all were gone.** `with_two_good_relays_and_an_empty_one` plays that with one seed, which passes. No test shows the stall.
+- **Editors stall for 3 to 3.2 s in about one run of three when two relays and an empty one return after all were gone.** `with_two_good_relays_and_an_empty_one` plays that with 24 seeds now, and [the stall is fixed](bugs/editors-wait-at-an-empty-relay.md).
 - **A starved node can take over 2 s to save an edit** when it suddenly becomes the only other relay. `a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay`
 - **A change takes 8 to 32 s if all five relays' disks need 3 s for each write,** since committers lose their turns. `a_committer_keeps_its_turn_while_all_five_disks_are_slow`
 - **Several running copies of one device that each rotate its keys again and again spend their user's allowance of changes.** Five copies with three rotations each, one after another, were not synced after two minutes on real processes.
@@ -105,3 +105,6 @@ These were seen on real processes of 0.6, in runs that we have not repeated. So 
 | Single changes took 20 to 79 s when all was calm. | [Two searches](what-an-add-waits-for.md#what-is-left) found none. An add does take 22 s in a space with deletions on 80 boards, and 142 s at 64 kbit/s on a board of 500 kB with a deletion. | They were a few among thousands, in runs with 100,000 devices, and the reports do not say which they were. So we cannot tell whether they were such adds. |
 | One save took 18 s on an overloaded machine. | Starved relays give waits of up to 9 s. | It happened once, and nothing recorded which process had no time. |
 | A node reads cold data on its main thread. That [added 5 ms](../docs/performance.md) with a store larger than memory. | Nothing, since its stores are in memory. | It needs a real disk whose reads are slow, and a store that the page cache cannot hold. |
+
+For the cold reads we timed an upload's read of 2 MiB, with the page cache emptied, on a busy virtual machine. In three passes over 36 MB the first read took 12 to 64 ms, and the median one 1.4 to 1.8 ms.
+[Asking the kernel to read ahead](cold-reads-ahead.patch) gave 8 to 23 ms and 3.0 to 3.4 ms, so it is not in the code. Only the first read waits, and no hint comes before that. Moving it needs a store whose reads can be put off, which changes every caller.

@@ -150,3 +150,11 @@ The cause is inferred: full trunks to two relays count as congestion, although t
 
 **Fix.** Most of the trunks to relays in reach must be full, so three of four. `a_relay_with_two_clear_trunks_is_not_congested` passes.
 Neither the tester's case nor `audit/narrow.py`, whose margin is thin, has been run on real processes since.
+
+## Asking whether a cut has helped
+
+Behind a backlog, heavy random loss still makes a path narrow. We built the sign that we had proposed for that, and keep it as [a patch](full-lines-cuts-must-help.patch). A path becomes narrow only if the share that gets through has risen by a quarter since its losses began.
+
+`a_lossy_route_that_has_grown_longer_is_not_narrow_behind_a_backlog` then passes, as do the controller's other tests. But in a model of four trunks on one line of 2.5 Mbit/s, the trunks became narrow in one case of five, against all five without it.
+A backlog of 130 to 250 KB is hardly cut by a window of 128 KB, so the share does not move. That is the overload which this entry fixed, and the patch is not in the code. We did not run it on real processes.
+A sound probe has to cut below 128 KB and undo that if it does not help, and other senders on the line would still hide its effect.

@@ -7,7 +7,7 @@ The project has listed this since its first release. It is still open, because a
 **Cause.** Only the relay that a device connects to sees its token. So a liar can make up users, each with real keys, a real group and a month's allowance, and have them write.
 What it then sends is just what an honest relay sends while it carries everyone's load. Any rule that sees only today's messages refuses both or neither.
 
-**What was weighed.** Each was worked through against a liar that knows the rule. None was built.
+**What was weighed.** Each was worked through against a liar that knows the rule. None was built at first.
 
 | Rule | How it fails |
 |---|---|
@@ -29,3 +29,12 @@ A batch with an author that was never admitted would be signed proof against its
 
 **A second look built nothing either.** Two more obstacles stand before the design above. A liar can shape its junk to miss a sample that digests draw. With a secret sample, an honest relay passes on junk that it has missed and a peer then finds, so blame needs the origin's signature on every pulled run.
 Where tokens name no user, no fix exists: the liar has seen one, and can connect to the honest relays as any number of users.
+
+**A third look built two of the rules.** [The patch](one-relay-fills-the-others.patch) gives each peer an allowance of 16 MiB, and `METERED` chooses what counts. Both make the open test pass, and neither is in the code. In two further scripts the liar sends 42 MB to one honest relay.
+
+| What counts | Junk in a group that exists | An honest relay's own devices afterwards |
+|---|---|---|
+| Records of unknown groups | All four store all of it. | They are served. |
+| Every record | All four stop at 16.8 MB. | Their records are no longer saved, since that relay has spent its allowance at the others by passing the junk on. |
+
+The second turns a full disk into a relay that the liar can shut down at will.

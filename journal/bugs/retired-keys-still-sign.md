@@ -57,3 +57,12 @@ The first twin is in `crates/sim/tests/narrow_races.rs`.
 
 **A third look built nothing.** A relay could hold back a peer's epoch under retired keys until a second peer holds that slot, which needs no second fetch and would pass the script. But the liar hands the same epoch to its own devices, so the group forks all the same.
 Signing again at each rotation closes that only if devices refuse old certificates without the new signatures. That changes the wire, the relay's rows and the device's checks together, and leaves devices of 0.6 as they are.
+
+**A fourth look built the second peer's word.** [The patch](retired-keys-second-peer.patch) holds back a peer's epoch under retired keys until two peers claim its slot. It is not in the code.
+
+| Script | With the patch |
+|---|---|
+| The liar brings the forged epoch, as in the open test. | It is refused. |
+| An honest peer has said that it holds the true epoch of that slot. | The forged one is taken, since a claim names only a peer's newest epoch. |
+
+So it delays the liar only until the group's next change. It would also refuse a true old epoch from a relay's only peer, whose message looks the same. Our script for that failed without the patch too, and so shows nothing. Nothing was built for the late edit. Both still need the new key to sign again for what the old one signed.

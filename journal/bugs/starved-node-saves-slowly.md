@@ -32,3 +32,16 @@ With all five relays starved, the first saves after an outage of 20 s come after
 In a trace of each of those two stalls, relays sent one another slightly more witnesses than receipts (156 to 138, and 214 to 204), and each costs a signature. Sharing or putting off those has not been tried.
 
 **Tests.** `crates/sim/tests/edits/starved_majorities.rs` has three that pass and two that are expected to fail. So is `a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay`, in `overload.rs`.
+
+## Putting off witnesses
+
+We traced the first run of `editors_carry_on_when_two_of_the_three_relays_that_are_left_are_starved`. The starved nodes got 25 batches each in the second second, and sent their first receipts in the fourth. Meanwhile each signed 10 to 16 witnesses a second, of the 20 or so signatures that it has time for.
+Every edit that builds on a recent one asks for those. So we had devices ask nothing while their oldest record lacked its receipts for a while. The table gives the median and the worst of nine runs' longest stall, in seconds, where 10 is the whole run.
+
+| Devices stop asking after | Two of three starved | One of five starved relays is silent |
+|---|---|---|
+| Never | 4.0, 4.8 | 4.4, 7.2 |
+| 600 ms | 4.2, 10 | 8.8, 10 |
+| 300 ms | 4.8, 9.0 | 8.6, 10 |
+
+That is worse. We take it that a starved relay's receipts are always that late, so a device that goes on typing hardly ever asks, and its edits need those answers to be saved. [The patch](starved-node-quiet-witnesses.patch) is not in the code. Signing one witness for many askers is still untried.
