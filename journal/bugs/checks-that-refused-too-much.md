@@ -10,5 +10,6 @@
 We tried ten kinds of content with five later edits each, with two providers on one document and with old and new copies of it.
 
 **What is left.** A copy whose live value was altered in place really differs from the board, and looks exactly like a reused id. It is refused. So is one in which Yjs has overwritten the letter after half a surrogate pair.
+We compared a document whose `{ x: 1 }` was altered to `{ x: 2 }` with another that set `{ x: 2 }` under the same `clientID`. Yjs encodes both to the same bytes, so a check that let the first pass would call the second's lost edit saved.
 
 **Tests.** "an empty name is a name like any other" in `web/tests/browser-store.test.ts`, and "a cached document with history is saved" in `web/tests/content.test.ts`.
