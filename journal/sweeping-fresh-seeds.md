@@ -167,3 +167,16 @@ Seventeen failed, which is a worse rate than before. Parts of each million from 
 | 120052301, 120052557, 120071470, 120090824 | The same | Not traced |
 
 Of the runs with wrong snapshots, 600 fresh ones passed after the two fixes that earlier seeds led to.
+
+## The sweep at a308da35
+
+Seeds 731,000,000 to 731,023,999 ran on the fixes of 0.7, and **13 of 24,000 failed**, where release 0.6.0 fails about one in 20,000. No check was loosened. We read the end of each trace.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 731012943 | A reader was synced without a saved edit. | [Its lying relay took back what it had said](bugs/relay-ends-a-lag-by-its-word.md). Fixed. |
+| 731000161 | A newcomer never caught up. | [Relays named a mark that it could not get](bugs/newcomer-waits-for-a-hidden-mark.md). Fixed. |
+| 731010610 | An add never ended. | [One lie about a log stopped each fold](bugs/contradicted-log-stops-folds.md). Fixed. |
+| 731001399, 731002263, 731010559, 731013295, 731013911, 731014255, 731023767 | An add took over a minute. | The admin was still uploading the board's snapshot at 64 kbit/s. That is the price of [sharing only without deleted content](presenting-snapshots.md), and a known issue. |
+| 731010086, 731019785 | The same | The admin was downloading the board's records on a slow line, to compute that snapshot. |
+| 731000323 | A change was still waiting after a minute. | Three running copies of one device took turns to commit, which is a known issue. |
