@@ -22,4 +22,6 @@ A third tester found four faults in that fix.
 | One on another board of the same group was taken over, so its edits were saved where the app never looks. | Boards are compared, and not groups. |
 | Unloading it in the tick of an unsaved edit dropped that with no `error`. | The `error` comes all the same. |
 
+It also noted that a subdocument whose own provider was for the board that its `guid` names got no edits of others once that was destroyed. The outer provider now takes it over at once.
+
 **Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and the last ten in `web/tests/subdocuments-node.test.ts`.

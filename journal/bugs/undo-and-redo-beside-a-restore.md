@@ -13,4 +13,11 @@
 
 Of 150 histories of one or two people, 78 went wrong after the first fix, and 68 of those lacked words. With all fixes, and without restores that change nothing, none of 200 lacks words.
 
-**Tests.** The last five in `web/tests/restoring-model.test.ts`.
+**Tests.** The five in `web/tests/restoring-model.test.ts` from `Undo takes back a restore whose shape` on.
+
+## Still open
+
+If a later restore and a deletion from it have been undone, the first restore's Undo can take those Undos' copies for others' work, and leave its own words. No word is lost.
+A second model tester saw that in the real app, and in 18 of 200 of its histories, where 91 had gone wrong before. `Undo of a restore leaves no words, whatever was undone since` is expected to fail.
+
+We tried to spare nothing for such copies once they are deleted. That mended our random histories, but one in 100 in which everybody undoes everything then lost a letter, so we undid it. A copy that is gone does not say whether its maker undid it or it was dropped as a double, and only a note of each dropping could tell.

@@ -114,3 +114,16 @@ test(
     assert.equal(provider.doc.getText().toJSON(), copy.getText().toJSON());
   },
 );
+
+test(
+  'two roots that differ only in half an emoji look the same to their author',
+  { todo: 'a known issue' },
+  async () => {
+    const [doc, copy] = [new Y.Doc(), new Y.Doc()];
+    for (const half of '😀'.split('')) doc.getMap(half).set(String(half.charCodeAt(0)), 'value');
+    const provider = new TessellateProvider(client, await client.createBoard(), doc);
+    await provider.whenSaved();
+    Y.applyUpdate(copy, await provider.board.export());
+    assert.deepEqual([...copy.share.keys()], [...doc.share.keys()]);
+  },
+);

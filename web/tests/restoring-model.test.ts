@@ -675,3 +675,16 @@ test('Undo of a second deletion brings a shape back, although a restore had over
   meet(all);
   assert.ok(ada.store.read().has('new'));
 });
+
+test('Undo of a restore leaves no words, whatever was undone since', { todo: 'a known issue' }, async () => {
+  const { ada, restore, shows, first } = await withVersions();
+  ada.type(0, FIRST.length, '');
+  await restore(ada, first);
+  ada.type(4, 2, '');
+  await restore(ada, first);
+  ada.delete();
+  for (const words of [FIRST, 'ab😀', FIRST, '']) {
+    ada.undo();
+    shows(words);
+  }
+});

@@ -155,6 +155,7 @@ test('so it does under a new outer provider, and once it has been unloaded', asy
 
 test('one whose own provider was for the board that its guid names is taken over', async () => {
   const { page, outer, own } = await withPageOn((shared) => `${shared}/page`);
+  assert.ok(outer.providerOf(page), 'others’ edits would not reach it');
   page.getText().insert(0, 'shared');
   await outer.whenSaved();
   assert.equal(await wordsOn(own), 'shared');
