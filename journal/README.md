@@ -223,6 +223,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [What the fixes of 0.7 cost](what-the-fixes-of-0.7-cost.md)
 - [The cases of 0.6, played on 0.7](cases-of-0.6-on-0.7.md)
 - [The last testers of 0.7](last-testers-of-0.7.md)
+- [The final testers of 0.7](final-testers-of-0.7.md)
+- [What became of the narrowed promises and checks](what-became-of-the-narrowings.md)
 
 ## Trials with their code
 
@@ -315,7 +317,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A store that ran out of room as it took a key did not open](bugs/no-room-to-take-a-key.md)
 - [Each member who came with a copy of a board uploaded all of it](bugs/preloaded-copy-sent-again.md)
 - [A refused call gave a store its key](bugs/refused-open-takes-key.md)
-- [Reloading a subdocument lost edits that were called saved](bugs/reloaded-subdocuments-lose-edits.md)
+- **Partly open:** [Reloading a subdocument lost edits that were called saved](bugs/reloaded-subdocuments-lose-edits.md)
 - [A device whose relay was behind shared a board without a renewal](bugs/sharer-at-a-lagging-relay.md)
 - [Two stories opened a board's past to newcomers](bugs/two-stories-open-the-past.md)
 - [The package did not start from esbuild's bundle, or from another origin](bugs/worker-not-found.md)
@@ -398,6 +400,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
+- [One lie about a log kept an add from ending](bugs/contradicted-log-stops-folds.md)
+- [A newcomer loaded its snapshot again and again, and never caught up](bugs/newcomer-waits-for-a-hidden-mark.md)
+- [A lying relay could make a reader that was behind call itself synced](bugs/relay-ends-a-lag-by-its-word.md)
 - [An audit objects to a snapshot that has lost nothing](bugs/audit-objects-to-a-right-snapshot.md)
 - [A newcomer never read a board whose snapshot was both confirmed and presented](bugs/confirmation-hides-a-presentation.md)
 - [A relay that hid a feature made a device skip a record](bugs/hidden-feature-skips-a-record.md)
@@ -468,7 +473,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
 - [A rebuild that skipped the snapshot left members with different boards](bugs/rebuild-skips-the-snapshot.md)
 - [A sync overlooks one witness's head under a trim](bugs/sync-overlooks-a-claim-under-a-trim.md)
-- [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
+- **Partly open:** [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
 - [A wrong snapshot that raced the new round made its loss permanent](bugs/wrong-snapshot-races-the-new-round.md)
 - [A list never synced while an unproven board was open](bugs/list-never-syncs-beside-an-open-board.md)
 - [A newcomer reloaded one snapshot for ever](bugs/story-hidden-past-any-offered-snapshot.md)
@@ -496,11 +501,15 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Versions and attachments
 
+- [A deleted version survived its opening](bugs/deleted-version-survives-an-opening.md)
+- **Partly open:** [An offline removal undid a restore of the file](bugs/offline-removal-undoes-a-restore.md)
+- **Partly open:** [A version that release 0.6 had begun was called saved, or dropped](bugs/old-unsent-version.md)
+- **Partly open:** [Two running copies of a device ended a listed version](bugs/two-copies-end-a-version.md)
 - **Partly open:** [The hashes of a version's unknown ids outlive the version](bugs/claims-outlive-their-versions.md)
 - **Partly open:** [A version lacked a file that was named before its author came online](bugs/version-lacks-a-file-named-early.md)
 - **Partly open:** [A restore overwrote later values that were on their way](bugs/kept-restore-overwrites-later-values.md)
 - [A restore spread a later format to the end of the text](bugs/kept-restore-spreads-formats.md)
-- **Partly open:** [A restore that spared later words deleted their block in BlockNote](bugs/restore-deletes-blocknote-block.md)
+- [A restore that spared later words deleted their block in BlockNote](bugs/restore-deletes-blocknote-block.md)
 - [A backup in a full group deleted a saved version](bugs/backup-deletes-a-saved-version.md)
 - [A removal on a closed board erased an upload that a version held](bugs/closed-board-removal-drops-upload.md)
 - [A removal on a closed board took a file out of a saved version](bugs/closed-board-removal-empties-version.md)
@@ -519,8 +528,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A version was dropped while its maker was away](bugs/version-dropped-after-a-week-away.md)
 - [A wrong clock hid automatic versions](bugs/wrong-clock-hides-automatic-versions.md)
 - [Two quick rounds let a relay erase a live attachment](bugs/two-quick-rounds-erase-an-attachment.md)
-- **Partly open:** [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
-- **Open:** [A version between two removals of one second loses a file](bugs/two-removals-in-a-second.md)
+- [A newcomer's version took a file from a late one](bugs/newcomers-version-empties-a-late-one.md)
+- [A version between two removals of one second loses a file](bugs/two-removals-in-a-second.md)
 
 ### Deleted content
 
@@ -659,6 +668,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
+- [Editors waited over 3 s at an empty relay after an outage](bugs/editors-wait-at-an-empty-relay.md)
 - [A thousand links or versions at once froze a device](bugs/bursts-of-calls-freeze-a-device.md)
 - [A second change of token keys stalled a device](bugs/token-pauses-outlive-an-outage.md)
 - [A relay that reboots alone cannot pass on edits](bugs/lone-reboot-passes-no-edits.md)
@@ -742,7 +752,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
 - **Partly open:** [Three scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
-- **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
+- [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)
 - [Catching up used the disk's reserve, and a rate of 0 stalled every device](bugs/reserve-overrun.md)
 - **Partly open:** [A directory closed for good, and only grows](bugs/directories-only-grow.md)
@@ -764,6 +774,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Operators and disks
 
+- **Partly open:** [An old node that was given the newcomer's key went on as its twin](bugs/replaced-node-gets-the-new-key.md)
+- [Two relays with the same wrong clock gave devices their date](bugs/two-wrong-clocks-give-the-date.md)
 - [Three of the operator's commands succeeded in vain](bugs/commands-that-passed-in-vain.md)
 - [A new node knows nothing of its operator's endorsement](bugs/endorsement-forgotten-by-new-node.md)
 - [Three relays with failed buckets could not restart to take new ones](bugs/failed-buckets-block-their-remedy.md)
@@ -866,6 +878,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The npm package
 
+- [Yjs's undo brought back a paragraph with its words out of order](bugs/undo-misplaces-nested-words.md)
 - [Destroying a subdocument's provider left the outer one `saved`](bugs/destroyed-subdocument-provider-leaves-saved.md)
 - [In Node.js, a backup that was copied over its folder never opened](bugs/node-backup-over-its-folder.md)
 - [The probe for `blob:` raised errors in the app's page](bugs/probe-worker-throws-into-the-page.md)
@@ -902,16 +915,17 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A full Firefox stopped the device again and again](bugs/firefox-allows-only-deletions.md)
 - [A second provider called subdocuments saved that went nowhere](bugs/second-provider-loses-subdocuments.md)
 - [A worker that was being ended refused other tabs' requests](bugs/stopped-worker-refuses-other-tabs.md)
-- **Partly open:** [A private subdocument was copied into the outer document's group](bugs/private-subdocument-leaks-after-close.md)
+- [A private subdocument was copied into the outer document's group](bugs/private-subdocument-leaks-after-close.md)
 - [A subdocument never became synced after its provider was replaced](bugs/replaced-provider-hangs-whensynced.md)
 - [A closed client's provider hid that a subdocument's edits were unsaved](bugs/closed-provider-hides-stranded-edits.md)
 - [A preloaded document was called saved too soon, or never](bugs/borrowed-content-state.md)
 
 ### The whiteboard app
 
+- **Partly open:** [Undo and Redo beside a restore lost words, or did nothing](bugs/undo-and-redo-beside-a-restore.md)
 - **Partly open:** [The app did not do what its pages said](bugs/app-broken-promises.md)
 - [Undo after a restore doubled words, or took back an older step](bugs/app-undo-after-a-restore.md)
-- **Partly open:** [A restore and the way back erased a shape that an Undo had brought back](bugs/restore-and-back-defeats-undo.md)
+- [A restore and the way back erased a shape that an Undo had brought back](bugs/restore-and-back-defeats-undo.md)
 - [A restore left a text's link for guests](bugs/restore-leaves-links-for-guests.md)
 - [A second restore dropped words](bugs/second-restore-drops-words.md)
 - [Undo of a restore wiped words](bugs/undo-of-restore-wipes-words.md)
@@ -955,7 +969,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A restored image turned into a placeholder](bugs/app-restored-image-is-freed.md)
 - **Partly open:** [Undo doubled words that another program had restored](bugs/undo-doubles-anothers-restore.md)
 - [A shape vanished after Undo of a restore had brought it back](bugs/undo-of-second-restore-drops-shapes.md)
-- **Partly open:** [Words stayed lost after everybody had undone everything](bugs/undoing-everything-loses-words.md)
+- [Words stayed lost after everybody had undone everything](bugs/undoing-everything-loses-words.md)
 - [After another program's restore, Undo doubled words that the app had restored](bugs/late-look-over-doubles-words.md)
 
 ### Tests and their checks

@@ -22,3 +22,5 @@ Each rotation still costs a rejoin for every other running copy, so copies that 
 
 **Copies that await each rotation.** A model tester showed on the command line that five copies still stall if each asks for its next rotation only when the last has ended. We had called this fixed on a script that asks for all at once.
 `five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute` is expected to fail.
+
+**Since then** that test passes. [Another file](rotating-copies-time-out.md) has the fix, and what is left.

@@ -11,7 +11,7 @@
 
 We fixed the second first, and the script's slowest cuts did not change. With both, the slowest of 24 cuts takes 5.1 s, of which 0.9 s are before the cut.
 
-**Still open.** A viewer notices silence only after 3 s, and so takes up to 4.8 s to see an edit. A shorter wait would cost a ping from every viewer in every lull.
+**What stays,** with no promise of a time against it. A viewer notices silence only after 3 s, and so takes up to 4.8 s to see an edit. A shorter wait would cost a ping from every viewer in every lull.
 A relay that has missed edits which witnesses have since confirmed gets them only when a second relay is back.
 
 **Cost.** An open board holds its own records for up to 16 s longer.

@@ -11,3 +11,5 @@
 **Still open.** With 1 MB it is not, probably since one submission is larger than that room. An edit of under about 750 KB also has smaller fragments, which relays cannot tell from other edits. That is a known issue.
 
 **Test.** `a_paste_that_does_not_fit_leaves_room_for_others_keystrokes`.
+
+**Since then** [a reserve](paste-fills-a-small-quota.md#the-fix) has fixed it under small quotas too.
