@@ -5,7 +5,7 @@ use tessellate_wire::Time;
 use super::Board;
 use super::timers::LAG_BORNE_FOR;
 use crate::context::{Context, Core};
-use crate::{BoardStatus, Document, Store};
+use crate::{BoardStatus, Document, Event, Store};
 
 /// Whether the device knows of records that it has yet to merge.
 #[derive(Default, Clone, Copy, PartialEq)]
@@ -15,6 +15,14 @@ pub(super) enum Lag {
     /// Records are often on their way for a moment, which the app need not hear of.
     Since(Time),
     Lasting,
+    /// It has lasted, and witnesses have been asked whether it is over.
+    Ending,
+}
+
+impl Lag {
+    pub fn has_lasted(self) -> bool {
+        matches!(self, Lag::Lasting | Lag::Ending)
+    }
 }
 
 /// Counts of the calls for a sync.
@@ -42,10 +50,11 @@ impl Calls {
 impl<D: Document> Board<D> {
     /// Fills in all that concerns reading.
     pub fn status(&self, rest: BoardStatus) -> BoardStatus {
-        let (stays_synced, is_current) = (self.stays_synced(), self.lag != Lag::Lasting);
+        let (stays_synced, is_current) = (self.stays_synced(), !self.lag.has_lasted());
         let was_synced = stays_synced || self.is_synced;
         // Before a sync has ended, only the own relay counts for being caught up.
-        let follows_relay = is_current || !was_synced && self.feed.is_caught_up();
+        let follows_relay =
+            is_current || (!was_synced || self.lag == Lag::Ending) && self.feed.is_caught_up();
         BoardStatus {
             is_open: true,
             is_caught_up: follows_relay && (stays_synced || self.is_caught_up),
@@ -107,12 +116,21 @@ impl<D: Document> Board<D> {
             if matches!(self.lag, Lag::Since(at) if context.is_due(self.feed.topic, at + LAG_BORNE_FOR)) {
                 self.lag = Lag::Lasting;
             }
-        } else if self.feed.is_subscribed() && std::mem::take(&mut self.lag) == Lag::Lasting && self.is_synced
-        {
-            // A record that is read may still await its verdict, and the relay may only have taken back what it said.
-            self.is_synced = false;
+            if self.lag == Lag::Ending && self.witnesses.is_synced {
+                self.lag = Lag::Lasting;
+            }
+        } else if !self.feed.is_subscribed() {
+            // The next heads lead back here.
+        } else if !self.lag.has_lasted() || !self.is_synced {
+            self.lag = Lag::None;
+        } else if self.lag == Lag::Lasting {
+            // The relay may only have taken back what it said, and a record that is read may await its verdict.
+            self.lag = Lag::Ending;
             self.witnesses.resync_at_same_relay();
-            core.context.agenda.touch(self.feed.topic);
+            context.agenda.touch(self.feed.topic);
+        } else if self.witnesses.is_synced && self.is_settled(core) {
+            self.lag = Lag::None;
+            core.context.emit(Event::Synced { board: self.id });
         }
     }
 
