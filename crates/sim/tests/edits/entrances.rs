@@ -195,3 +195,22 @@ fn a_share_ends_although_a_lie_has_contradicted_a_log_in_the_same_session() {
     });
     add_member(&mut world, ann, group, 2, Role::Viewer);
 }
+
+#[test]
+#[should_panic(expected = "has an outcome")]
+fn so_it_does_although_a_liar_gives_its_fold_empty_pages() {
+    let mut world = world(1, |_| {});
+    let ([ann, bob], group) = team(&mut world);
+    _ = ["draft", "final"].map(|text| world.set(bob, group, "note", text));
+    world.run_for(ms(2_000));
+    world.distrust(relay(0));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Board(_), runs, .. }) = &mut packet.message
+            && packet.from.relay() == Some(relay(0))
+        {
+            runs.clear();
+        }
+        Fate::Deliver
+    });
+    add_member(&mut world, ann, group, 2, Role::Viewer);
+}
