@@ -457,7 +457,10 @@ impl<D: Document> Board<D> {
                 self.feed.end_fetch(&mut core.context, true, None)
             }
             // What follows a snapshot may be trimmed by now, or lie under other names at this relay.
-            false if is_for_fold => self.feed.postpone_fetch(&mut core.context),
+            // But a share cannot do without its fold, and so tries another relay.
+            false if is_for_fold && !core.context.is_sharing(self.id) => {
+                self.feed.postpone_fetch(&mut core.context)
+            }
             is_of_use => self.feed.end_fetch(&mut core.context, is_of_use, None),
         }
         if !do_all_fit || (self.was_page_in_vain && !was_in_vain) {

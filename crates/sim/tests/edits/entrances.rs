@@ -197,7 +197,6 @@ fn a_share_ends_although_a_lie_has_contradicted_a_log_in_the_same_session() {
 }
 
 #[test]
-#[should_panic(expected = "has an outcome")]
 fn so_it_does_although_a_liar_gives_its_fold_empty_pages() {
     let mut world = world(1, |_| {});
     let ([ann, bob], group) = team(&mut world);

@@ -307,6 +307,26 @@ fn a_drag_beside_an_open_link_is_renewed_at_the_usual_pace_and_once_at_its_end()
     assert!((2..=5).contains(&snapshots.borrow().len()), "{} snapshots", snapshots.borrow().len());
 }
 
+/// A known issue: each snapshot counts until its trim, and the device does not know the quota.
+#[test]
+#[should_panic(expected = "snapshots have filled the quota")]
+fn early_renewals_leave_room_for_an_attachment_under_a_small_quota() {
+    let limits = tessellate_relay::Limits { group_stored_bytes: 400_000, ..Default::default() };
+    let mut world = World::with(tessellate_sim::Setup { limits, ..tessellate_sim::Setup::new(11) });
+    let ([ann], group) = team(&mut world);
+    let board = group.first_board();
+    world.set(ann, group, "drawing", &crate::unsafe_work::noise(80_000));
+    let (_, change) = ask_for_link(&mut world, ann, group);
+    world.await_outcome(ann, change).unwrap();
+    for step in 0..25 {
+        world.set(ann, group, "x", &step.to_string());
+        world.run_for(ms(2_000));
+    }
+    world.act(ann, |core| core.add_attachment(board, &[7; 20_000])).unwrap();
+    let is_saved = |world: &mut World| world.device(ann).board_status(board).unsaved_attachments == 0;
+    assert!(world.run_within(ms(10_000), is_saved), "snapshots have filled the quota");
+}
+
 /// A known issue: honest relays cannot tell that a record which a liar logs again lies under a snapshot.
 #[test]
 #[should_panic(expected = "the guest is sent deleted text")]
