@@ -327,6 +327,29 @@ fn a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board() {
 }
 
 #[test]
+#[should_panic(expected = "NoSuchAttachment")]
+fn members_can_read_and_remove_that_attachment_before_any_snapshot() {
+    let (mut world, [ann, bob], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    let first = save(&mut world, ann, group).unwrap();
+    sync(&mut world, bob, group);
+    world.isolate(bob);
+    remove_attachment(&mut world, ann, group, photo);
+    world.run_for(ms(2_000));
+    remove_attachment(&mut world, bob, group, photo);
+    restore(&mut world, ann, group, first);
+    world.settle();
+    world.act(ann, |core| core.delete_version(group.into(), first)).unwrap();
+    world.run_for(ms(1_000));
+    for member in [ann, bob] {
+        assert_eq!(read_attachment(&mut world, member, group, photo), Ok(1_000));
+    }
+    remove_attachment(&mut world, bob, group, photo);
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 0, "the photo outlasts its removal");
+}
+
+#[test]
 fn a_late_version_takes_no_restored_attachment_from_those_saved_since() {
     let (mut world, [ann, bob], group) = scene();
     let photo = add_attachment(&mut world, ann, group, 1_000);
