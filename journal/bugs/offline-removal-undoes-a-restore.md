@@ -11,6 +11,8 @@ Dating the restore instead would leave the loss whenever Bob's clock is the late
 
 **Test.** `a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board`. The tester's script now keeps the file on the real programs.
 
+**A regression of the fix.** A model tester found the file listed but unreadable until the next snapshot, and a further removal then wrote no note, so the file stayed for good. A device asked the unmended catalogue whether the file was released. It now applies the same rule there, which `members_can_read_and_remove_that_attachment_before_any_snapshot` shows.
+
 **Cost.** About 15 bytes in each removal's note.
 
 **Limits.** A closed board and release 0.6 name no restore. Their removals go by the date as before, since they may well follow the restore.

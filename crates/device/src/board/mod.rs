@@ -178,7 +178,7 @@ impl<D: Document> Board<D> {
     pub fn has_released(&self, blob: BlobId) -> bool {
         self.full.as_ref().is_some_and(|full| {
             full.content.replica.pending.has_spent(blob)
-                && !full.content.shown().catalogue().has_restored(&blob)
+                && !full.content.shown().catalogue().has_brought_back(&blob)
         })
     }
 

@@ -139,6 +139,11 @@ impl Catalogue {
         Catalogue::of_attachments(noted.chain(forgotten.map(|blob| (*blob, gone.clone())))).beyond(self)
     }
 
+    /// Whether a restore of the attachment stands, also against removals that have missed it and are not yet mended.
+    pub fn has_brought_back(&self, blob: &BlobId) -> bool {
+        self.has_restored(blob) || self.attachments.get(blob).is_some_and(Ticks::is_removed_unawares)
+    }
+
     /// Says that the attachment has left the board.
     pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
         let known = self.attachments.get(&blob);

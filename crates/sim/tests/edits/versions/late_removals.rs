@@ -327,7 +327,6 @@ fn a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board() {
 }
 
 #[test]
-#[should_panic(expected = "NoSuchAttachment")]
 fn members_can_read_and_remove_that_attachment_before_any_snapshot() {
     let (mut world, [ann, bob], group) = scene();
     let photo = add_attachment(&mut world, ann, group, 1_000);
