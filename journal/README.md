@@ -400,6 +400,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
+- [A lying relay could keep an add from ending by sending empty pages](bugs/liar-starves-a-shares-fold.md)
 - [One lie about a log kept an add from ending](bugs/contradicted-log-stops-folds.md)
 - [A newcomer loaded its snapshot again and again, and never caught up](bugs/newcomer-waits-for-a-hidden-mark.md)
 - [A lying relay could make a reader that was behind call itself synced](bugs/relay-ends-a-lag-by-its-word.md)
@@ -741,6 +742,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Space and quotas
 
+- **Open:** [Early renewals fill a small quota](bugs/early-renewals-fill-a-small-quota.md)
 - [One token admits any number of users](bugs/one-token-admits-any-number.md)
 - [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
 - **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)

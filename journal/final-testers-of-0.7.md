@@ -8,6 +8,9 @@ These model testers came after [the first](testers-of-0.7.md), [the later](later
 | The package and the app | a308da35 | 10, of which two were regressions from 0.6.0 |
 | The operator's tools | a308da35 | None, in only five minutes |
 | The fixes in the package and the app | 5e64dd10 | 6, of which one was a regression |
+| The fixes in devices and relays, for ten minutes | 90c8601e | 1, a regression |
+| The fixes in versions | 90c8601e | 2, of which one was a regression |
+| The fixes in the operator's tools, for five minutes | 90c8601e | None |
 
 ## A record against the promises
 
@@ -82,6 +85,33 @@ The earlier tester's eight scripts for subdocuments, borrowed content and Undo p
 
 No seed failed only after the fixes. Load with kills, Firefox, a change of the tab that runs the device, and pages of 0.6.0 were not tried. The fixes for this tester's own finds were run only by their author.
 
+## The fixes in devices and relays
+
+The one find was that [early renewals fill a small quota](bugs/early-renewals-fill-a-small-quota.md), which is open. These held:
+
+- Three runs of the load through the SDK had 8,431 edits, 643 changes, 75 faults and 46 moves. The exact model played 22 teams, with 2,014 commands and 30 faults.
+- An admin's deletions beside an open link leaked before the fix, and not after it. A lone editor's leak on both, as is known.
+- Nine pastes that were undone under a quota of 100 kB were saved in 0.2 s in place of 8.4 s, in one run each.
+
+Six mixes of wrong clocks passed with and without their fix, so they show nothing about it. The fixes that came from the sweep of seeds ran only under load. Backups' outcomes, hand-ins on slow links and 14bafe63 were not tried.
+
+## The fixes in versions
+
+Both finds are in [the offline removal's entry](bugs/offline-removal-undoes-a-restore.md). Its fix left the file unreadable until the next snapshot, and a removal meanwhile left it to newcomers. That is fixed, but no tester has run the repair. A remover on 0.6.0 still loses the file.
+
+The earlier testers' scripts for the fixed bugs passed in all 24 runs, though their timed pauses were not calibrated again. So did six runs beside members on 0.6.0. A version whose refusal 0.6.0 itself has met before the upgrade is still lost.
+Audits, closed boards, a deletion in a full group, two copies, strings like ids and load with faults were not tried.
+
+## The fixes in the operator's tools
+
+This was a smoke test too, with most scenes played once, and it found nothing.
+
+- One, two and all five relays were restored, and killed twice as they started. All 198 checks passed. The five relays' backups were current.
+- An upgrade from 0.6.0 had 437 commands, three moves with a kill, two rotations and five wipes.
+- A map was refused after three endorsements, and `status --wait` failed once all five buckets were emptied after a joint reboot. The tester did not check that it failed for the lost object.
+
+Formats 1 to 3, S3, stale backups of all five relays, replacing an operator, disk faults and partitions were not tried.
+
 ## The tests that were changed
 
 Model testers that had not written the changes judged these, by reading.
@@ -90,12 +120,18 @@ Model testers that had not written the changes judged these, by reading.
 |---|---|---|
 | `a subdocument with a private board stays out of the group after its client has closed` | Yes. It expected a false `saved`. | Yes. It keeps its check for a leak. |
 | The package's and the app's other tests up to 5e64dd10 | No. Four lost their mark. | Yes. But the test of an unloaded private subdocument missed two of the finds above. |
+| `with_two_good_relays_and_an_empty_one`, `so_does_one_under_a_small_quota`, `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | They had been loosened or split. | Yes. They are as before, or stricter. |
+| Two tests of rotations, whose `add-node` now passes `--unchecked` | No. The command now refuses what they do on purpose. | Yes. They keep their assertions. |
+| The planted bug `lag-ends-before-a-verdict`, at 90c8601e | No. The code changed under it. | Its script still catches it. |
+| `so_it_does_among_thousands_of_strings_that_look_like_ids`, and the helpers in `late_removals.rs` and `drafts.rs` | No. Three tests lost their mark. | The first is stricter, and the others have the same steps. |
+| Three scripts in `uneven.rs` and `undoing.rs`, whose signers now waive their audit | No. | Yes, for a single objector. No test plays those scenes with signers that audit. |
 
 ## Leads
 
 None of these is a confirmed bug.
 
 - After a relay had resumed a machine's snapshot, `finish_upkeep()` did not end within 10 s on six or seven devices, in two runs of three. In one of them adds then ended up to 20 s apart.
+- With two good relays and an empty one, every `board set` took half its timeout and 1.2 s more. With a timeout of 6 s, 8 of 27 exited with 3, where 13 did before the fixes.
 - By reading, an offline restore that crosses another member's restore and second removal had the cause of the offline removal's bug. Nobody has tried it on the fix.
 - Two subdocuments whose guids were different halves of surrogate pairs shared one board.
 - In the model, a history of two at once doubled words, and a few of one at a time had an inexact Undo or words out of order.

@@ -60,7 +60,8 @@ The [guarantees](../docs/guarantees.md#what-cannot-hold) now say in each of thes
 | An heir's rows | Unchanged. Nobody has checked whether the missing samples make a quota count too little. |
 | Reads by a removed device | A gateway with a lying stand-in is still excused. |
 | The browser's test of claims | Unchanged. Its reader stays away from the claimant, where it would simply read the edits. |
-| Settling, the check of syncs, the peak's load and an idle device's pings | The reviewer found these justified or already restored. |
+| The check of syncs | Looser since ea9949c1. It excuses a sync that reports a claim also if the only other copy is at the liar, which can deny it. |
+| Settling, the peak's load and an idle device's pings | The reviewer found these justified or already restored. |
 
 ## Warnings
 
