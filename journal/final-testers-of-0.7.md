@@ -11,6 +11,7 @@ These model testers came after [the first](testers-of-0.7.md), [the later](later
 | The fixes in devices and relays, for ten minutes | 90c8601e | 1, a regression |
 | The fixes in versions | 90c8601e | 2, of which one was a regression |
 | The fixes in the operator's tools, for five minutes | 90c8601e | None |
+| The later fixes in the package and the app | After 0676a0be | 5, of which four were regressions |
 
 ## A record against the promises
 
@@ -112,6 +113,21 @@ This was a smoke test too, with most scenes played once, and it found nothing.
 
 Formats 1 to 3, S3, stale backups of all five relays, replacing an operator, disk faults and partitions were not tried.
 
+## The later fixes in the package and the app
+
+Each find failed in every run. The [index of bugs](README.md#bugs) says what became of them.
+
+| Find | Runs | Came with |
+|---|---|---|
+| Going to the list of boards on a stalled line erased a shape that another user had restored and seen saved. | 2 | d5266c13 |
+| A device that was behind refused the user's current recovery key. | 7 | 98b7f85a |
+| A document from another board that became a subdocument was called saved, although members saw it empty. | 6 | 62b4aed4 |
+| Taking over a subdocument whose provider was destroyed gave a false `refused` or `saving`. | 6 | 0676a0be |
+| A private subdocument that was unloaded before the outer document had a provider leaked what was typed next. | 3 | It is older. |
+
+Three of the earlier tester's four scripts for subdocuments passed. The fourth still fails, since `whenSaved()` and `close()` resolve after unloading has dropped edits with an `error`. The models failed as often as before.
+With the provider's preparation, Yjs's undo failed in 6 of 6,000 histories of nested XML in place of 743. Undo across another program's restore, Firefox, load with kills and release 0.6.0 were not tried.
+
 ## The tests that were changed
 
 Model testers that had not written the changes judged these, by reading.
@@ -121,6 +137,7 @@ Model testers that had not written the changes judged these, by reading.
 | `a subdocument with a private board stays out of the group after its client has closed` | Yes. It expected a false `saved`. | Yes. It keeps its check for a leak. |
 | The package's and the app's other tests up to 5e64dd10 | No. Four lost their mark. | Yes. But the test of an unloaded private subdocument missed two of the finds above. |
 | `with_two_good_relays_and_an_empty_one`, `so_does_one_under_a_small_quota`, `a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins` | They had been loosened or split. | Yes. They are as before, or stricter. |
+| `a new recovery key that has not taken effect`, at 0abb51a1 | No. The refusal had moved to the first step. | It is stricter there, but no longer reaches the refusal at the second step, which no other test of the package does. |
 | Two tests of rotations, whose `add-node` now passes `--unchecked` | No. The command now refuses what they do on purpose. | Yes. They keep their assertions. |
 | The planted bug `lag-ends-before-a-verdict`, at 90c8601e | No. The code changed under it. | Its script still catches it. |
 | `so_it_does_among_thousands_of_strings_that_look_like_ids`, and the helpers in `late_removals.rs` and `drafts.rs` | No. Three tests lost their mark. | The first is stricter, and the others have the same steps. |
@@ -135,5 +152,6 @@ None of these is a confirmed bug.
 - By reading, an offline restore that crosses another member's restore and second removal had the cause of the offline removal's bug. Nobody has tried it on the fix.
 - Two subdocuments whose guids were different halves of surrogate pairs shared one board.
 - In the model, a history of two at once doubled words, and a few of one at a time had an inexact Undo or words out of order.
+- In the model, seeds 200 and 4483 of nested XML leave extra content only with the provider's preparation of an Undo. In another history, Undo of a restore lost a shape's link.
 - By reading, the check for borrowed content ignores deletions.
 - A test of a restore beside two relays once stayed `online` for 60 s on an overloaded machine. A developer saw that, and did not trace it.
