@@ -55,10 +55,10 @@ Deleted content no longer stays hidden until the deleter's next visit, and `eras
 
 ## Late edits after the deleter has left
 
-A page that goes back to the list of boards now makes its deletions final at once, if it is synced, so every editor takes out what comes late. `words that reach a deleted text once its deleter has gone to the list of boards are erased` shows it.
-A page that closes does not, nor one that is offline. Its edit would wait on the disk until the app next runs, perhaps for days, and would then erase a shape that a restore had brought back meanwhile.
+We had a page that goes back to the list of boards make its deletions final at once, if it was synced. **That was undone.** A model tester stalled the deleter's line, which still counts as synced, and another member restored the shape meanwhile. The late edit then erased the saved restore, twice of two times.
+The same holds for a page that closes or is offline, whose edit would wait on the disk until the app next runs.
 
-So in those cases guests still get late edits, and shapes that release 0.5 only hid. To the others, a deleter that has left looks like one that has undone its deletion offline, and then the edits must come back even if their author never does. So nobody else may erase them, or move them into a page's memory.
+So guests still get late edits, and shapes that release 0.5 only hid. To the others, a deleter that has left looks like one that has undone its deletion offline, and then the edits must come back even if their author never does. So nobody else may erase them, or move them into a page's memory.
 One way is left, which is not built: each entry carries a public key of its browser, and editors replace late edits by a box that only that browser opens. It would not help with the entries of 0.5.
 
 Words that two have deleted and one has brought back show for a like reason: Yjs does not record who deleted a letter, so only the other's browser knows.

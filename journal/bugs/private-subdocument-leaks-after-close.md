@@ -22,6 +22,8 @@ A third tester found four faults in that fix.
 | One on another board of the same group was taken over, so its edits were saved where the app never looks. | Boards are compared, and not groups. |
 | Unloading it in the tick of an unsaved edit dropped that with no `error`. | The `error` comes all the same. |
 
-It also noted that a subdocument whose own provider was for the board that its `guid` names got no edits of others once that was destroyed. The outer provider now takes it over at once.
+A fourth tester found that a saved document which the app inserts as a subdocument was then called saved, although members saw it empty. An inserted document now counts as edited, and boards of the outer group no longer keep it out. `a saved document that is inserted is` shows both cases.
 
-**Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and the last ten in `web/tests/subdocuments-node.test.ts`.
+**Open.** A subdocument whose own provider was for the board that its `guid` names gets no edits of others once that is destroyed. Taking it over at once was undone, since it gave a false `refused` after `discardRefused()`. And one that is unloaded before the outer document has a provider is not remembered. Both have a test that is expected to fail.
+
+**Tests.** `a subdocument with a private board stays out of the group after its client has closed`, and those after it in `web/tests/subdocuments-node.test.ts`.

@@ -24,4 +24,4 @@ It also took one just after `open()`. The call now waits for the directory if th
 
 **Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that never took over is refused just after open()" and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.
 
-The app refused such a key only at its second step, after it had shown a new one. `nextRecoveryKey` now asks the directory too, for up to 5 s, and only about a key that the device does not know. `such a key gets no successor` shows it.
+**Open.** The app refuses such a key only at its second step, after it has shown a new one. We had `nextRecoveryKey` ask the directory too, and undid that: a model tester found that a device which was cut off or behind then refused the current key, 7 times of 7, and the app told its user to go back to the old one. The directory counts as read if it has been read once. The other calls that judge a key were not tried that way. `such a key gets no successor` is expected to fail.

@@ -21,7 +21,6 @@ import {
   write,
 } from './support/canvas.js';
 import type { Person, Point, Shape } from './support/person.js';
-import { goHome } from './support/screens.js';
 import { World, eventually } from './support/world.js';
 
 const [BLUE, GREEN] = ['#a5d8ff', '#b2f2bb'];
@@ -221,21 +220,6 @@ test('a deleted shape is erased once its deleter can no longer undo that', async
     const lists = [doc.getArray('changes'), doc.getArray('deletions'), doc.getText(`text/${id}`)];
     return doc.getMap('shapes').size === 0 && lists.every(({ length }) => length === 0);
   }, label.id);
-  await page.close();
-});
-
-test('words that reach a deleted text once its deleter has gone to the list of boards are erased', async () => {
-  await write(ada, TEXT, 'Plan');
-  const [text] = (await agree(both)).shapes;
-  bo.line.cut();
-  await write(bo, IN_TEXT, ' secret');
-  await press(ada, 'Control+a', 'Delete');
-  await agree([ada]);
-  await goHome(ada);
-  bo.line.mend();
-  await eventually(async () => assert.deepEqual((await agree([bo])).shapes, []));
-  const { page } = await program(world, link);
-  await page.waitForFunction((id) => provider.doc.getText(`text/${id}`).length === 0, text?.id);
   await page.close();
 });
 

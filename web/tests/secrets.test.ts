@@ -33,15 +33,11 @@ async function newOwner(name: string) {
   return { page, line, key, link };
 }
 
-async function enterKey(page: Page, key: string): Promise<void> {
+async function showNextKey(page: Page, key: string): Promise<string> {
   await button(page, 'Your devices').click();
   await page.getByText('Recovery key', { exact: true }).click();
   await page.getByLabel('Your recovery key').fill(key);
   await button(page, 'Replace').click();
-}
-
-async function showNextKey(page: Page, key: string): Promise<string> {
-  await enterKey(page, key);
   return page.getByLabel('New recovery key').inputValue();
 }
 
@@ -55,9 +51,9 @@ test('a new recovery key that has not taken effect is not called replaced', asyn
   await signIn(other, 'Ada', key);
   await sees(other, 'Board of Ada');
 
-  await enterKey(other, next);
+  await showNextKey(other, next);
+  await button(other, 'Use the new key').click();
   await sees(other, 'That recovery key has not taken effect. Use the one that you had before it.');
-  assert.equal(await other.getByLabel('New recovery key').count(), 0);
   for (const one of [page, other]) await one.close();
 });
 

@@ -17,6 +17,13 @@ export function chosenBoards(outer: Y.Doc, subdoc: Y.Doc): BoardId[] {
   return [...new Set([...(ofDocument.get(subdoc) ?? []), ...(ofFormer.get(outer)?.get(subdoc.guid) ?? [])])];
 }
 
+/** The app has put a document that has no provider into another, and so wants its content there. */
+export function noteInserted(doc: Y.Doc, isReadByOuterMembers: (board: BoardId) => boolean): void {
+  allSent.delete(doc);
+  const boards = ofDocument.get(doc);
+  for (const board of boards ?? []) if (isReadByOuterMembers(board)) boards?.delete(board);
+}
+
 /** For a subdocument that may be about to be replaced. */
 export function rememberChosenBoards(outer: Y.Doc, subdoc: Y.Doc): void {
   const boards = chosenBoards(outer, subdoc);
@@ -29,7 +36,9 @@ export function noteAllSent(doc: Y.Doc): void {
   if (allSent.has(doc)) return;
   allSent.add(doc);
   const watch = ({ changed }: Y.Transaction) => {
-    if (changed.size > 0 && allSent.delete(doc)) doc.off('beforeObserverCalls', watch);
+    if (changed.size === 0) return;
+    allSent.delete(doc);
+    doc.off('beforeObserverCalls', watch);
   };
   doc.on('beforeObserverCalls', watch);
 }

@@ -286,10 +286,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.endWaits();
     this.release();
     this.subdocuments.destroy();
-    // The documents around a subdocument answer for it from now on, and for its unsent edits.
-    const { hasGivenUp } = this.courier;
-    if ((hasGivenUp || !this.outer) && !this.doc.isDestroyed)
-      for (const around of watchersOf(this.doc)) around.notice(this.doc, hasGivenUp, this.doc.shouldLoad);
+    // The documents around a subdocument answer for its unsent edits, as they would for a later one.
+    if (this.courier.hasGivenUp && !this.doc.isDestroyed)
+      for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);

@@ -2,9 +2,10 @@
 
 import * as Y from 'yjs';
 
-import { chosenBoards, isAllSent, rememberChosenBoards } from './chosen-boards.js';
+import { chosenBoards, isAllSent, noteInserted, rememberChosenBoards } from './chosen-boards.js';
 import { giveOwnClientId } from './client-ids.js';
 import { TessellateError } from './errors.js';
+import type { BoardId } from './types.js';
 
 /** By document, one for each of its providers. */
 const providers = new WeakMap<Y.Doc, Set<Subdocuments>>();
@@ -79,6 +80,9 @@ export abstract class Subdocuments {
   /** It has gone, or has got a provider. */
   protected abstract forget(subdoc: Y.Doc): void;
 
+  /** Whether content of that board may be saved again as a subdocument's. */
+  protected abstract mayCopyFrom(board: BoardId): boolean;
+
   protected isLeftToAnother(subdoc: Y.Doc): boolean {
     return [...(providers.get(subdoc) ?? [])].some((provider) => this.leavesTo(provider));
   }
@@ -134,6 +138,8 @@ export abstract class Subdocuments {
     const moved = shortLived.get(transaction) ?? [];
     moved.forEach(this.watch);
     [...moved, ...change.removed].forEach(this.unwatch);
+    for (const subdoc of change.added)
+      if (!providers.get(subdoc)?.size) noteInserted(subdoc, (board) => this.mayCopyFrom(board));
     change.added.forEach(this.watch);
     for (const subdoc of change.loaded) if (this.watched.has(subdoc)) this.notice(subdoc, false, true);
   };
@@ -169,6 +175,10 @@ export class StrandedSubdocuments extends Subdocuments {
 
   notice(subdoc: Y.Doc, isEdited: boolean): void {
     if (isEdited && !this.isLeftToAnother(subdoc)) this.strand(subdoc);
+  }
+
+  protected mayCopyFrom(): boolean {
+    return false;
   }
 
   protected leavesTo(): boolean {

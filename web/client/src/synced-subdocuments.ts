@@ -143,6 +143,10 @@ export class SyncedSubdocuments extends Subdocuments {
     else this.retire(subdoc);
   }
 
+  protected override mayCopyFrom(board: BoardId): boolean {
+    return groupOf(board) === groupOf(this.board);
+  }
+
   private readonly isKeptOut = (subdoc: Y.Doc) => this.isLeftToAnother(subdoc) || this.isPrivate(subdoc);
 
   /** What the app has put on another board may not be for this group's members, and belongs there in any case. */
@@ -175,4 +179,8 @@ export class DelegatedSubdocuments extends Subdocuments {
   }
 
   protected forget(): void {}
+
+  protected mayCopyFrom(): boolean {
+    return false;
+  }
 }

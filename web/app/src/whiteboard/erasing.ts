@@ -84,9 +84,6 @@ export function bindErasing(client: Tessellate, provider: TessellateProvider, st
     doc.off('afterTransaction', settleSoon);
     provider.off('writable', settle);
     for (const event of SETTLING_EVENTS) provider.off(event, freeSoon);
-    // Nobody can undo this visit's deletions any more. Offline this would come too late, perhaps after a restore.
-    const isInTouch = provider.synced && provider.writable && provider.saveState !== 'refused';
-    if (isInTouch) store.eraseDeletedBy([store.name]);
     endVisit();
   };
 }

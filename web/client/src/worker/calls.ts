@@ -21,7 +21,6 @@ import { makeAttachmentCalls } from './attachment-calls.js';
 import { type Change, type Core, type Started, rethrowTrap } from './core.js';
 import type { Lists } from './lists.js';
 import type { OpenBoard } from './open-board.js';
-import { expectKeyInEffect } from './reading.js';
 import type { CallDriver, Repeatable } from './repeatable.js';
 import type { Once } from './started-calls.js';
 import { makeVersionCalls } from './versions.js';
@@ -105,11 +104,7 @@ export function makeCalls(
       await driver.outcome(change);
       return revoked().filter((id) => !earlier.includes(id));
     },
-    nextRecoveryKey: async (current: string) => {
-      const next = driver.act((core) => core.nextRecoveryKey(current));
-      await expectKeyInEffect(driver, current);
-      return next;
-    },
+    nextRecoveryKey: (current: string) => driver.act((core) => core.nextRecoveryKey(current)),
     replaceRecoveryKey: async (current: string, next: string) => {
       await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },

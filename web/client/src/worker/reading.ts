@@ -1,9 +1,8 @@
-// Waiting until an open board, or the user's directory, has been read as far as the relays in reach allow.
+// Waiting until an open board has been read as far as the relays in reach allow.
 
 import type { BoardId, Connectivity } from '../types.js';
 import type { BoardStatus } from './core.js';
 import type { Driver } from './driver.js';
-import type { CallDriver } from './repeatable.js';
 
 /** How long a device may be without a majority, as after its start, before a call stops waiting for one. */
 const REACH_WITHIN_MS = 5000;
@@ -30,20 +29,6 @@ export async function readBoard(driver: Driver, board: BoardId, needsSync: boole
     // The own relay may hold saved edits, although it is cut off.
     return caughtUp || isOffline(driver) || nowMs > askedAtMs + CONFIRMED_WITHIN_MS ? false : undefined;
   };
-  return untilInTime(driver, outcome);
-}
-
-/** Rejects for a key whose replacement has not happened. If relays do not say so soon, its first use is refused. */
-export async function expectKeyInEffect(driver: CallDriver, key: string): Promise<void> {
-  const endMs = performance.now() + REACH_WITHIN_MS;
-  await untilInTime(
-    driver,
-    () => driver.core.knowsRecoveryKey(key) || performance.now() > endMs || undefined,
-  );
-}
-
-/** For an outcome that depends on the time too. */
-function untilInTime<T>(driver: CallDriver, outcome: () => T | undefined): Promise<T> {
   const ticks = setInterval(() => driver.requestTurn(), REACH_WITHIN_MS / 20);
   return driver.until(outcome).finally(() => clearInterval(ticks));
 }
