@@ -15,5 +15,5 @@ Dating the restore instead would leave the loss whenever Bob's clock is the late
 
 **Cost.** About 15 bytes in each removal's note.
 
-**Limits.** A closed board and release 0.6 name no restore. Their removals go by the date as before, since they may well follow the restore. A second model tester lost the file that way in 4 runs of 4, with a remover on 0.6.0. No test shows that yet.
+**Limits.** A closed board and release 0.6 name no restore. Their removals go by the date as before, since they may well follow the restore. `so_does_such_a_removal_from_a_closed_board` is expected to fail. A second model tester lost the file that way in 4 runs of 4, with a remover on 0.6.0. No test shows that yet.
 By reading, a further removal that crosses the correction is taken for a stale one too, and the file then stays until it is removed again.

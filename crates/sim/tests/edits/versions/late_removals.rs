@@ -326,6 +326,26 @@ fn a_removal_that_has_missed_a_restore_leaves_the_attachment_on_the_board() {
     }
 }
 
+/// A known issue: like release 0.6, a closed board names no restore.
+#[test]
+#[should_panic(expected = "the photo is erased")]
+fn so_does_such_a_removal_from_a_closed_board() {
+    let (mut world, [ann, bob], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    let first = save(&mut world, ann, group).unwrap();
+    sync(&mut world, bob, group);
+    world.close(bob, group);
+    world.isolate(bob);
+    remove_attachment(&mut world, ann, group, photo);
+    world.run_for(ms(2_000));
+    remove_attachment(&mut world, bob, group, photo);
+    restore(&mut world, ann, group, first);
+    world.settle();
+    world.act(ann, |core| core.delete_version(group.into(), first)).unwrap();
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+}
+
 #[test]
 fn members_can_read_and_remove_that_attachment_before_any_snapshot() {
     let (mut world, [ann, bob], group) = scene();
