@@ -120,3 +120,37 @@ fn assert_none_discloses(of_those_tied: bool) {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the restore is undone")]
+fn a_restore_stands_against_a_removal_that_has_missed_it_at_any_second() {
+    let file = BlobId::Short([1; 16]);
+    for second in 1..40 {
+        let mut ann = Catalogue::adding(file);
+        let mut remove_and_restore = |unix_s: u64| {
+            ann.merge(ann.removing(file, unix_s));
+            ann.merge(ann.restoring(&[file]));
+            ann.clone()
+        };
+        let [_, bob, _] = [1_000, 1_010, 1_012].map(&mut remove_and_restore);
+        ann.merge(bob.removing(file, 1_012 + second));
+        assert!(ann.has_brought_back(&file), "the restore is undone after {second} s");
+    }
+}
+
+/// A known issue: the mended restore takes the date of the removal that had missed it.
+#[test]
+#[should_panic(expected = "the file outlasts its removal")]
+fn an_earlier_removal_that_knew_of_the_restore_counts_although_it_comes_last() {
+    let file = BlobId::Short([1; 16]);
+    let mut ann = Catalogue::adding(file);
+    let unaware = ann.removing(file, 1_020);
+    ann.merge(ann.removing(file, 1_000));
+    ann.merge(ann.restoring(&[file]));
+    let aware = ann.removing(file, 1_010);
+    ann.merge(unaware);
+    let mut snapshot = ann.mended();
+    assert!(snapshot.has_brought_back(&file));
+    snapshot.merge(aware);
+    assert!(!snapshot.has_brought_back(&file), "the file outlasts its removal");
+}
