@@ -504,6 +504,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - [A deleted version survived its opening](bugs/deleted-version-survives-an-opening.md)
 - **Partly open:** [An offline removal undid a restore of the file](bugs/offline-removal-undoes-a-restore.md)
+- [Two removals with equal gaps undid a restore](bugs/equal-gaps-undo-a-restore.md)
+- **Open:** [A mended restore swallows a removal](bugs/mended-restore-swallows-a-removal.md)
 - **Partly open:** [A version that release 0.6 had begun was called saved, or dropped](bugs/old-unsent-version.md)
 - **Partly open:** [Two running copies of a device ended a listed version](bugs/two-copies-end-a-version.md)
 - **Partly open:** [The hashes of a version's unknown ids outlive the version](bugs/claims-outlive-their-versions.md)

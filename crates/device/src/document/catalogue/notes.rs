@@ -24,6 +24,8 @@ const NAMES_REMOVALS: [u8; 4] = [0x5e, 0xe7, 0xa1, 0x07];
 const TICKS_PER_FORGOTTEN: u64 = 16;
 /// Removals of one second have one tick, so a version skips one for each further removal, up to this many.
 const MAX_SAME_SECOND: u64 = 8;
+/// So much of a removal's date is in the key that names its restore, or two that follow theirs equally soon would clash.
+const DATE_BITS: u32 = 30;
 
 /// What a version's maker says of the attachments that it holds.
 pub(crate) struct Holding {
@@ -53,7 +55,9 @@ impl Ticks {
     /// Notes in a removal which restore it follows. That is an absence which ends before it begins, and so covers no
     /// version. Folds keep it while any version holds the attachment.
     fn naming_its_restore(mut self) -> Ticks {
-        self.absences.insert(u64::MAX - (self.removed - self.restored), self.removed);
+        let gap = (self.removed - self.restored).min(u32::MAX.into());
+        let date = self.removed % (1 << DATE_BITS);
+        self.absences.insert(u64::MAX - (gap << DATE_BITS | date), self.removed);
         self
     }
 
@@ -62,7 +66,8 @@ impl Ticks {
     fn is_removed_unawares(&self) -> bool {
         let named =
             self.absences.iter().filter(|(key, removal)| **key > u64::MAX / 2 && **removal > self.restored);
-        let mut named = named.map(|(key, removal)| (*removal, removal.saturating_sub(u64::MAX - key)));
+        let mut named =
+            named.map(|(key, removal)| (*removal, removal.saturating_sub((u64::MAX - key) >> DATE_BITS)));
         named.clone().any(|(removal, _)| removal == self.removed)
             && named.all(|(_, known)| known < self.restored)
     }

@@ -122,7 +122,6 @@ fn assert_none_discloses(of_those_tied: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the restore is undone")]
 fn a_restore_stands_against_a_removal_that_has_missed_it_at_any_second() {
     let file = BlobId::Short([1; 16]);
     for second in 1..40 {
