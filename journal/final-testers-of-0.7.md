@@ -12,6 +12,7 @@ These model testers came after [the first](testers-of-0.7.md), [the later](later
 | The fixes in versions | 90c8601e | 2, of which one was a regression |
 | The fixes in the operator's tools, for five minutes | 90c8601e | None |
 | The later fixes in the package and the app | After 0676a0be | 5, of which four were regressions |
+| The last fixes in devices and relays, with a recorded load | 8be52d51 | 2, of which one was a regression |
 
 ## A record against the promises
 
@@ -127,6 +128,12 @@ Each find failed in every run. The [index of bugs](README.md#bugs) says what bec
 
 Three of the earlier tester's four scripts for subdocuments passed. The fourth still fails, since `whenSaved()` and `close()` resolve after unloading has dropped edits with an `error`. The models failed as often as before.
 With the provider's preparation, Yjs's undo failed in 6 of 6,000 histories of nested XML in place of 743. Undo across another program's restore, Firefox, load with kills and release 0.6.0 were not tried.
+
+## The last fixes in devices and relays
+
+Both finds are left over from the fix for offline removals: [equal gaps](bugs/equal-gaps-undo-a-restore.md), which is fixed, and [a swallowed removal](bugs/mended-restore-swallows-a-removal.md), which is open.
+Four runs through the SDK kept every promise, with 14,793 edits, 859 changes, 133 faults and 66 moves. So did 2,698 commands under 26 faults, 16 slow readers, and 81 adds during trims and wipes. The package, browsers and lying relays were not tried.
+No tester has tried the fix for equal gaps, or the package after three of its fixes were undone and [inserted documents](bugs/private-subdocument-leaks-after-close.md) were mended.
 
 ## The tests that were changed
 
