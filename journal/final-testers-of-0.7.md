@@ -116,7 +116,7 @@ Formats 1 to 3, S3, stale backups of all five relays, replacing an operator, dis
 
 ## The later fixes in the package and the app
 
-Each find failed in every run. The [index of bugs](README.md#bugs) says what became of them.
+Each find failed in every run. The changes that caused the first, second and fourth were undone, the third is fixed, and the fifth is a known issue.
 
 | Find | Runs | Came with |
 |---|---|---|

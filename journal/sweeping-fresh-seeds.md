@@ -180,3 +180,5 @@ Seeds 731,000,000 to 731,023,999 ran on the fixes of 0.7, and **13 of 24,000 fai
 | 731001399, 731002263, 731010559, 731013295, 731013911, 731014255, 731023767 | An add took over a minute. | The admin was still uploading the board's snapshot at 64 kbit/s. That is the price of [sharing only without deleted content](presenting-snapshots.md), and a known issue. |
 | 731010086, 731019785 | The same | The admin was downloading the board's records on a slow line, to compute that snapshot. |
 | 731000323 | A change was still waiting after a minute. | Three running copies of one device took turns to commit, which is a known issue. |
+
+Seeds 732,000,000 to 732,007,499 then ran at 90c8601e, and 7 failed, all for want of progress. In 732000071, 732000735, 732001749, 732006353 and 732007351 a change was still waiting. In 732006646 a reader had not caught up after 90 s, and in 732002556 a relay was copying a blob again that it had held. None of these is traced, and no sweep ran on later code.
