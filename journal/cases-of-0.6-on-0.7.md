@@ -34,3 +34,7 @@ The second script judges only the restore, and merely prints the export. A copy 
 - The four cases of overload were left out, since the machine was busy.
 - Four cases compile a Rust program of their own, and were left out because this run was to build nothing. They are [`saved-before-its-premise`](bugs/saved-before-its-premise.md), [`sdk-upload-pending-never-ends`](bugs/sdk-upload-pending-never-ends.md), [`typists-republish-a-paste-without-end`](bugs/typists-republish-a-paste-without-end.md) and [`work-beside-two-relays-grows-quadratically`](bugs/work-beside-two-relays-grows-quadratically.md).
 - `old-paste-lost-in-new-group` is among the 78, but it was given 0.6.0 as the earlier release. Its bug needs a paste that 0.5.0 has queued, so this pass shows only that an upgrade from 0.6.0 keeps such a paste.
+
+## All 88, on later code
+
+The 84 cases that are not of overload ran once at 90c8601e, with a debug build and with 0.5.0 as the earlier release. **82 pass**, and the other two are the same two as above, with the same outcomes. The four of overload pass in three runs of three with release builds, of which one was at a308da35 and two at 1bcec9c8. That closes the three gaps of the last section.

@@ -37,6 +37,7 @@ saved_is_delivered: device 2000 lacks 2 saved edits of device 493, from number 0
 ```
 
 Device 2000 seems to be a guest, and the edits were saved before the bursts that add guests. That resembles [an earlier fault of the lab](bugs/lab-light-guest-skips-its-snapshot.md), but both commits have its repair, so the cause may lie in the product.
+By reading, a light guest gives up a snapshot whose blob is gone, and never loads its successor (`Tally::load`). A burst of adds presents many snapshots, each of which frees the last, so that would explain it without any loss. We have not shown that it did.
 The run was not void. We kept no history of it, and have not tried to reproduce it.
 
 ## `workday`
