@@ -40,10 +40,10 @@ ADDITIONS = [
     ("relay/src/owner/serving/requests.rs", r"fn handle_request\(.*?match request \{", "Request::Further { .. } => {}"),
     # A message before each pong to a device, and a field in that.
     ("wire/src/device.rs", rf"pub enum ToDevice \{{.*?{LAST_VARIANT}", "Further(u64),"),
-    ("relay/src/gateway/mod.rs", r"ToRelay::Ping\) => \{.*?\?;", "self.answer(cx, id, &ToDevice::Further(7));"),
+    ("gateway/src/lib.rs", r"ToRelay::Ping\) => \{.*?\?;", "self.answer(cx, id, &ToDevice::Further(7));"),
     ("device/src/device/inbound.rs", r"\| ToDevice::Unknown\(_\)", "| ToDevice::Further(_)"),
     ("wire/src/device.rs", r"pub struct Pong \{.*?(?=\n\})", FIELD),
-    ("relay/src/gateway/outlook.rs", r"ToDevice::Pong\(Pong \{", "further: 300,"),
+    ("gateway/src/outlook.rs", r"ToDevice::Pong\(Pong \{", "further: 300,"),
     # The same between peers.
     ("wire/src/peer.rs", rf"pub enum PeerMessage \{{.*?{LAST_VARIANT}", "Further(u64),"),
     (

@@ -1,8 +1,11 @@
 //! Work too slow for the main thread.
 
-use crate::epochs;
+use std::collections::VecDeque;
+
+use crate::context::{Context, Outgoing};
 use crate::gateway::{Admission, Verdict};
 use crate::owner::{Found, Lookup};
+use crate::{Output, epochs};
 
 #[derive(Debug)]
 pub struct Job(pub(crate) Work);
@@ -51,5 +54,20 @@ impl Job {
             Work::Lookup(lookup) => Outcome::Lookup(lookup.run()),
             Work::Epoch(job) => Outcome::Epoch(Box::new(job.run())),
         })
+    }
+}
+
+/// Those that the driver has yet to take: one for each [`Outgoing::OwnerJob`].
+#[derive(Default)]
+pub struct OwnerJobs(VecDeque<Output>);
+
+impl OwnerJobs {
+    pub fn push(&mut self, cx: &mut Context, job: Output) {
+        self.0.push_back(job);
+        cx.outputs.push_back(Outgoing::OwnerJob);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.0.pop_front()
     }
 }

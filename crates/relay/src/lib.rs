@@ -5,32 +5,17 @@
 //! [`Output`]. It takes the next turn when something arrives or at [`Node::deadline`].
 
 mod admissions;
-mod beats;
-mod blocked;
-mod calendar;
-mod config;
-mod context;
-pub mod epochs;
-mod gateway;
-mod heavy_hitters;
-mod histogram;
 mod intake;
 mod job;
-mod link_end;
 mod node;
 mod owner;
-mod peers;
-mod rows;
-mod scheduler;
-mod status;
-mod timers;
-mod traffic;
 
-pub use config::{Boot, Limits, NodeConfig};
-pub use heavy_hitters::Heaviest;
-pub use histogram::Histogram;
 pub use job::{Job, JobDone, Pool};
-pub use node::{Node, Output, SessionId};
+pub use node::{Node, Output};
 pub use owner::bucket::{BucketDone, BucketJob, BucketSettings, objects};
-pub use status::{BucketStatus, PeerStatus, Status};
-pub use traffic::{Flow, Flows};
+pub use tessellate_epochs as epochs;
+use tessellate_gateway as gateway;
+pub use tessellate_relay_base::{
+    Boot, BucketStatus, Flow, Flows, Heaviest, Histogram, Limits, NodeConfig, PeerStatus, SessionId, Status,
+};
+use tessellate_relay_base::{beats, blocked, calendar, context, link_end, peers, rows, scheduler, timers};

@@ -14,15 +14,15 @@ use tessellate_wire::{Clock, Features, NodeId, Rng, Shards, Time, UserId, codec}
 use crate::admissions;
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
-use crate::context::Context;
+use crate::context::{Context, Outgoing};
 use crate::gateway::Gateway;
 use crate::intake::Intake;
-use crate::job::Outcome;
+use crate::job::{self, Outcome};
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
 use crate::timers::{OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
-use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, Status};
+use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, SessionId, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
 const LOCAL_AT_ONCE: usize = 128;
@@ -43,10 +43,6 @@ pub struct Node<S> {
     next_tick: Time,
     next_sweep: Time,
 }
-
-/// A device's connection. Never reused while the process lives.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SessionId(pub u64);
 
 #[derive(Debug)]
 pub enum Output {
@@ -383,8 +379,19 @@ impl<S: Store> Node<S> {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let cx = &mut self.owner.shared.cx;
-        cx.outputs.pop_front().inspect(|_| cx.scheduler.charge_unqueued(MESSAGE_BYTES))
+        let Shared { cx, jobs, .. } = &mut self.owner.shared;
+        let outgoing = cx.outputs.pop_front()?;
+        cx.scheduler.charge_unqueued(MESSAGE_BYTES);
+        Some(match outgoing {
+            Outgoing::Device { session, frame } => Output::Device { session, frame },
+            Outgoing::Close { session } => Output::Close { session },
+            Outgoing::Peer { to, lane, frame, is_awaited } => Output::Peer { to, lane, frame, is_awaited },
+            Outgoing::GatewayJob => {
+                let admission = self.gateway.jobs.pop_front().expect("queued with its place");
+                Output::Job(Job(job::Work::Admit(admission)))
+            }
+            Outgoing::OwnerJob => jobs.pop().expect("queued with its place"),
+        })
     }
 
     pub fn deadline(&self) -> Time {

@@ -3,9 +3,9 @@
 use tessellate_storage::Store;
 use tessellate_wire::{BlobId, DeviceId, GroupId, Topic};
 
+use super::retention::closed_boards::Search;
+use super::retention::usage::UncountedTopics;
 use super::shared::Shared;
-use super::space::closed_boards::Search;
-use super::space::usage::UncountedTopics;
 use crate::epochs::{Access, Standing};
 
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! The keeper offers them at every tick, since only it knows that it has them. The heir pulls their records as from
 //! any peer, has the acceptor copy their votes, and takes the keeper's [notes](super::repair::notes). It releases the
-//! keeper once it can vote for every group and has all that on disk. The keeper then [erases](super::space::shedding)
+//! keeper once it can vote for every group and has all that on disk. The keeper then [erases](super::retention::shedding)
 //! its copy.
 
 use rand::seq::IteratorRandom;

@@ -19,7 +19,7 @@ use super::serving::audiences::{Audiences, Seat};
 use super::{Owner, Shared};
 use crate::context::Context;
 use crate::epochs::{self, Access, Caller, Epochs, FEW_EPOCHS, Host, Learned};
-use crate::job::Work;
+use crate::job::{OwnerJobs, Work};
 use crate::{Job, Limits, Output};
 
 pub struct OwnerHost<'a, S> {
@@ -27,6 +27,7 @@ pub struct OwnerHost<'a, S> {
     pub store: &'a mut S,
     pub audiences: &'a mut Audiences,
     pub when_synced: &'a mut WhenSynced,
+    pub jobs: &'a mut OwnerJobs,
 }
 
 impl<S: Store> Owner<S> {
@@ -201,7 +202,7 @@ impl<S: Store> Host for OwnerHost<'_, S> {
     }
 
     fn spawn(&mut self, job: epochs::Job) {
-        self.cx.outputs.push_back(Output::Job(Job(Work::Epoch(Box::new(job)))));
+        self.jobs.push(self.cx, Output::Job(Job(Work::Epoch(Box::new(job)))));
     }
 
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {

@@ -18,20 +18,22 @@ use super::durable::WhenSynced;
 use super::fences::Sweep;
 use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
+use super::retention::erasures::Erasures;
+use super::retention::retired_logs::RetiredLists;
+use super::retention::snapshot_list::Rewrites;
 use super::serving::audiences::Audiences;
-use super::space::erasures::Erasures;
-use super::space::retired_logs::RetiredLists;
-use super::space::snapshot_list::Rewrites;
 use super::topics::TopicState;
 use crate::Boot;
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::job::OwnerJobs;
 use crate::rows::{Table, parse};
 
 pub struct Shared<S> {
     pub cx: Context,
     pub store: S,
     pub audiences: Audiences,
+    pub jobs: OwnerJobs,
     pub(super) when_synced: WhenSynced,
     pub(super) epochs: Epochs,
     pub(super) topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
@@ -53,11 +55,13 @@ pub struct Shared<S> {
 impl<S: Store> Shared<S> {
     pub fn new(mut cx: Context, mut store: S, boot: Boot) -> Shared<S> {
         let (mut audiences, mut when_synced) = (Audiences::default(), WhenSynced::default());
+        let mut jobs = OwnerJobs::default();
         let host = &mut OwnerHost {
             cx: &mut cx,
             store: &mut store,
             audiences: &mut audiences,
             when_synced: &mut when_synced,
+            jobs: &mut jobs,
         };
         let epochs = Epochs::new(host, boot);
         let (topics, last_topic, heavy_reads, rewrites, retired_lists) = Default::default();
@@ -69,6 +73,7 @@ impl<S: Store> Shared<S> {
             cx,
             store,
             audiences,
+            jobs,
             when_synced,
             epochs,
             topics,
@@ -84,8 +89,8 @@ impl<S: Store> Shared<S> {
 
     /// For questions. Anything that can make the acceptor learn an epoch goes through `Owner::run_epochs`.
     pub(super) fn with_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
-        let Shared { cx, store, audiences, when_synced, epochs, .. } = self;
-        call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
+        let Shared { cx, store, audiences, when_synced, jobs, epochs, .. } = self;
+        call(epochs, &mut OwnerHost { cx, store, audiences, when_synced, jobs })
     }
 
     /// A row whose size others decide. Reading it is charged to the group.

@@ -12,11 +12,11 @@ use super::fences::Authors;
 use super::groups::GroupState;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
+use super::retention::history::History;
+use super::retention::joins::Survey;
+use super::retention::snapshot_questions::SnapshotWatch;
+use super::retention::usage::Usage;
 use super::shared::Shared;
-use super::space::history::History;
-use super::space::joins::Survey;
-use super::space::snapshot_questions::SnapshotWatch;
-use super::space::usage::Usage;
 use crate::scheduler::LOOKUP_BYTES;
 
 const MAX_IDLE_SWEEPS: u8 = 4;

@@ -7,7 +7,7 @@ use tessellate_wire::{NodeId, Topic};
 
 use super::objects;
 use super::timers::KEEPER_CALLS_WITHIN;
-use crate::owner::space::usage::Usage;
+use crate::owner::retention::usage::Usage;
 use crate::owner::{Owner, Shared};
 
 const OBJECTS_PER_PAGE: usize = 64;

@@ -197,7 +197,7 @@ impl<S: Store> Owner<S> {
 
 impl<S: Store> Shared<S> {
     fn ask_bucket(&mut self, work: Work) {
-        self.cx.outputs.push_back(Output::Bucket(BucketJob(work)));
+        self.jobs.push(&mut self.cx, Output::Bucket(BucketJob(work)));
     }
 
     fn note_proven_bucket(&mut self) {

@@ -14,8 +14,8 @@ use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
 use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shards, Time, Topic, decode, encode};
 
 use crate::owner::replication::pledges::copying::{self, Pledged};
+use crate::owner::retention::snapshot_list::Snapshots;
 use crate::owner::serving::last_sent::LastSent;
-use crate::owner::space::snapshot_list::Snapshots;
 use crate::owner::timers::REPAIR_TIMEOUT;
 use crate::owner::topics::further_board;
 use crate::owner::{Owner, Shared};

@@ -17,7 +17,7 @@ use super::withheld::Withheld;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
-use crate::owner::space::reserve::Reserve;
+use crate::owner::retention::reserve::Reserve;
 use crate::owner::timers::{LONGEST_PULL, REPAIR_TIMEOUT};
 use crate::owner::topics::TopicState;
 use crate::peers::Peers;

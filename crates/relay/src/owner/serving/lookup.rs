@@ -291,7 +291,7 @@ impl RunningLookups {
 }
 
 fn spawn(shared: &mut Shared<impl Store>, reading: Box<Reading>, page: Page) {
-    shared.cx.outputs.push_back(Output::Job(Job(Work::Lookup(Lookup { reading, page }))));
+    shared.jobs.push(&mut shared.cx, Output::Job(Job(Work::Lookup(Lookup { reading, page }))));
 }
 
 /// Leaves out those whose writer knew that one of these devices is revoked.

@@ -10,7 +10,7 @@ use tessellate_wire::{GroupId, Refusal};
 
 use crate::epochs::Caller;
 use crate::owner::Owner;
-use crate::owner::space::allowances::charge_proofs;
+use crate::owner::retention::allowances::charge_proofs;
 
 /// Of one device on one board: about 2,500 proofs. It has one for each batch that lacked a third relay's receipt.
 const MAX_PROOF_BYTES: u64 = 1 << 20;

@@ -14,8 +14,8 @@ use super::audiences::Seat;
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
+use crate::owner::retention::allowances::{charge_group, charge_handed_in};
 use crate::owner::revocations::SUSPENDED;
-use crate::owner::space::allowances::{charge_group, charge_handed_in};
 use crate::timers::RATE_BURST;
 
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
