@@ -33,7 +33,7 @@ ADDITIONS = [
         "Request::Further { .. } => Operation::Presence,",
     ),
     (
-        "device/src/link/mod.rs",
+        "link/src/lib.rs",
         r"pub fn send\(&mut self, request: Request.*?\{",
         f"if let Request::Submit {{ topic, .. }} = request {{ {SEND_FURTHER} }}",
     ),

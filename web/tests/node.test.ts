@@ -157,7 +157,7 @@ test('a folder’s second client can add a Blob, and closing waits for it', asyn
 
 test('WebAssembly folds updates to the bytes that native writers do', async () => {
   const vectors = readFileSync(
-    new URL('../../crates/device/src/document/folds.txt', import.meta.url),
+    new URL('../../crates/document/src/folds.txt', import.meta.url),
     'utf8',
   );
   const lines = vectors.split('\n').filter((text) => /^[0-9a-f]/.test(text));

@@ -183,7 +183,7 @@ pub fn keys_of_unfinished_downloads(store: &impl Store) -> Result<Vec<Vec<u8>>, 
     for cursor in store.keys(&Table::Cursor.key())? {
         let Some(topic @ Topic::Blob(..)) = Topic::from_key(&cursor[1..]) else { continue };
         let chunks = store.keys(&Table::Chunk.of_topic(topic))?;
-        if chunks.iter().all(|key| blob::is_chunk_key(key)) {
+        if chunks.iter().all(|key| crate::is_chunk_key(key)) {
             keys.extend(chunks.into_iter().chain([cursor]));
         }
     }

@@ -20,7 +20,7 @@ use crate::membership::{Authority, Host};
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::holdings::Question;
-use crate::rows::{Rows, Table, or_default, parse_numbered};
+use crate::rows::{Rows, Table, is_chunk_key, or_default};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::seeking::Seeking;
 use crate::timers::ABSENT_FOR;
@@ -52,11 +52,6 @@ pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)>
         let start = index * size;
         (index as u64, count as u64, content.slice(start..content.len().min(start + size)))
     })
-}
-
-/// Whether a row of the store holds a chunk. These are most of a large store, and are read only on demand.
-pub fn is_chunk_key(key: &[u8]) -> bool {
-    key.starts_with(&Table::Chunk.key()) && parse_numbered(key).is_some()
 }
 
 /// A blob's own row, beside its numbered chunks, says that all of them are there, and since format 3 how many.

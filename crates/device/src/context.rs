@@ -10,6 +10,7 @@ use tessellate_group::Renewals;
 use tessellate_wire::charter::SignedMap;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
+use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
     BlobId, BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId,
@@ -262,8 +263,8 @@ impl<S: Store> Host for Context<S> {
         self.carrier.send(&mut self.link, request, self.clock.now);
     }
 
-    fn holdings(&self) -> &Holdings {
-        &self.holdings
+    fn witnesses(&self, topic: Topic, question: Question, test: &dyn Fn(&Holds) -> bool) -> RelaySet {
+        self.holdings.relays(topic, question, test)
     }
 
     fn new_question(&mut self) -> Question {

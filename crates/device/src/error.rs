@@ -1,6 +1,6 @@
 //! Why a call on a device failed.
 
-use crate::{BadUpdate, StoreError, membership};
+use crate::{BadUpdate, Code, StoreError, VersionError, membership};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -32,9 +32,35 @@ pub enum Error {
     #[error(transparent)]
     BadUpdate(#[from] BadUpdate),
     #[error(transparent)]
-    Version(#[from] crate::VersionError),
+    Version(#[from] VersionError),
     #[error(transparent)]
     Membership(#[from] membership::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl Error {
+    pub fn code(&self) -> Code {
+        match self {
+            Error::NotMember => Code::NotMember,
+            Error::ReadOnly => Code::NotAllowed,
+            Error::TooLarge { .. } => Code::TooLarge,
+            Error::UnknownEdit | Error::NoSuchAttachment => Code::NotFound,
+            Error::Interrupted => Code::Interrupted,
+            Error::HoldsWork => Code::RefusedWork,
+            Error::AlreadySetUp => Code::HasDevice,
+            Error::NotSetUp => Code::NoDevice,
+            Error::WrongStorageKey => Code::WrongKey,
+            Error::OtherFederation => Code::OtherFederation,
+            Error::StoreVersion { .. } => Code::NeedsUpgrade,
+            Error::Version(VersionError::Unknown) => Code::NotFound,
+            Error::Version(VersionError::Unavailable) => Code::Unavailable,
+            Error::Version(VersionError::Refused) => Code::Quota,
+            Error::Version(VersionError::NotAdmin) => Code::NotAllowed,
+            Error::Version(VersionError::TooMany(_)) => Code::TooLarge,
+            Error::Version(VersionError::EmptyName) | Error::BadUpdate(_) => Code::Invalid,
+            Error::Membership(error) => error.code(),
+            Error::Store(_) => Code::StoreFailed,
+        }
+    }
 }

@@ -1,31 +1,12 @@
-//! What a device asks of its driver, and what it tells the app.
+//! What a device tells the app.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, NodeId, Refusal, RelayId, RelaySet, StreamId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, NodeId, Refusal, RelayId, StreamId};
 
-use crate::{StoreError, membership};
-
-/// Never reused while the device runs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-/// Work for the driver, to be done in order.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Output {
-    /// Dial the node. The relay speaks first, so only frames and failure are reported back.
-    /// Several attempts may run at once.
-    Connect { connection: ConnectionId, node: NodeId },
-    /// One WebSocket message.
-    Send { connection: ConnectionId, frame: Vec<u8> },
-    /// Drop the connection or the attempt.
-    Close { connection: ConnectionId },
-    /// Make every batch written so far durable, then call
-    /// [`Device::handle_synced`](crate::Device::handle_synced). At most one is outstanding.
-    Sync,
-}
+use crate::{Connectivity, StoreError, membership};
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Event {
@@ -145,21 +126,6 @@ impl Event {
             | Event::Failed(_) => None,
         }
     }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Connectivity {
-    Offline,
-    /// `reachable` are the relays that the node hears from, its own included.
-    Online {
-        node: NodeId,
-        reachable: RelaySet,
-    },
-    /// No relay that the device can reach has a majority. Edits go on, in an epoch that may be old.
-    CutOff {
-        node: NodeId,
-        reachable: RelaySet,
-    },
 }
 
 /// Names one edit of a board.

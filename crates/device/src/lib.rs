@@ -5,43 +5,29 @@
 //! and then drains [`Device::poll_output`] and [`Device::poll_event`]. It takes the next turn when something
 //! arrives or at [`Device::deadline`].
 
-mod agenda;
 mod attachment_cache;
 mod blob;
-mod blob_name;
 mod board;
-mod calendar;
-mod carrier;
-mod census;
-mod code;
 mod compression;
 mod config;
 mod context;
 mod device;
-mod document;
 mod drafts;
 mod encrypted;
 mod error;
 mod event;
 mod fragment;
 mod learned_charter;
-mod link;
-pub mod membership;
-mod mirror;
 mod outbox;
 mod reading;
 mod refusals;
-mod rows;
 mod salvage;
 mod sealing;
 mod seeking;
-mod store;
-mod timers;
 mod upgrade;
 
 pub use attachment_cache::keys_of_unfinished_downloads;
-pub use blob::{MAX_BLOB_BYTES, is_chunk_key};
-pub use code::Code;
+pub use blob::MAX_BLOB_BYTES;
 pub use config::Config;
 pub use context::Context;
 pub use device::Device;
@@ -63,12 +49,17 @@ pub use document::{
 };
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;
-pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
+pub use event::{BoardStatus, EditId, EditState, Edits, Event};
 #[doc(hidden)]
 pub use fragment::fragment_payloads;
-pub use mirror::{Change, KeyRange, Mirror};
-pub use rows::is_content_key;
 pub use salvage::{Salvage, SalvagedBoard};
 pub use sealing::unseal;
-pub use store::{Batch, MemoryStore, Pair, Store, StoreError};
+pub use tessellate_device_base::{
+    Batch, Change, Code, KeyRange, MemoryStore, Mirror, Pair, Store, StoreError, is_chunk_key, is_content_key,
+};
+use tessellate_device_base::{agenda, rows, timers};
+use tessellate_document::{self as document, blob_name};
+use tessellate_link::{self as link, calendar, carrier};
+pub use tessellate_link::{ConnectionId, Connectivity, Output};
+pub use tessellate_membership as membership;
 pub use upgrade::prepare_upgrade;

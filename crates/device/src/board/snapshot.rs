@@ -205,7 +205,7 @@ mod tests {
     use crate::document::fold;
 
     /// Each line has some updates and last their fold. The package's tests give the same file to its WebAssembly.
-    const VECTORS: &str = include_str!("../document/folds.txt");
+    const VECTORS: &str = include_str!("../../../document/src/folds.txt");
 
     fn vectors() -> impl Iterator<Item = (Vec<Bytes>, Bytes)> {
         VECTORS.lines().filter(|line| !line.starts_with('#')).map(|line| {

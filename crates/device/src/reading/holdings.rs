@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
+pub use tessellate_device_base::question::{Answer, Question};
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::SAVED_RELAYS;
@@ -23,27 +24,6 @@ use crate::timers::FIRST_RETRY;
 
 /// An answer may be of use only once the device has read as far, and by then newer ones may have come.
 const ANSWERS_PER_RELAY: usize = 16;
-
-/// Later questions are greater. An answer to one is as fresh as any earlier asker needs, so askers share answers.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Question {
-    serial: u64,
-    /// Random, or the own relay could collect the answers beforehand.
-    pub(super) nonce: u64,
-}
-
-impl Question {
-    /// Every answer that is kept is to this question or a later one.
-    pub const EARLIEST: Question = Question { serial: 0, nonce: 0 };
-}
-
-#[derive(Debug, Clone)]
-pub struct Answer {
-    pub relay: RelayId,
-    pub holds: Holds,
-    pub question: Question,
-    pub came_at: Time,
-}
 
 #[derive(Default)]
 pub struct Holdings {

@@ -13,7 +13,6 @@ pub mod news;
 mod page_size;
 mod prompts;
 pub mod renaming;
-pub(crate) mod slow_runs;
 pub mod subscriptions;
 mod synced;
 mod timers;

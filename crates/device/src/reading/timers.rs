@@ -10,8 +10,6 @@ pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 pub const PAGE_TIME: Duration = Duration::from_secs(4);
 /// Witnesses are asked about a board that is in use. Each answer costs a relay a signature.
 pub const ASK_EVERY: Duration = Duration::from_secs(16);
-/// A board's live records have been arriving in parts for this long: witnesses are asked how many more there are.
-pub const SLOW_RUN_AFTER: Duration = Duration::from_secs(1);
 /// The longest wait before witnesses are asked again about a claim, which its relay may have given up.
 pub const CLAIM_CHECKED_WITHIN: Duration = Duration::from_secs(30);
 /// After a majority has answered: a sync stops waiting for the rest. A saved edit may be at only two relays.

@@ -1,0 +1,17 @@
+//! What the parts of a device share: its stored rows, what is due when, and the codes of failures.
+//!
+//! The door is [`rows::Rows`], through which every part reads and writes the [`Store`].
+
+pub mod agenda;
+mod census;
+mod code;
+mod mirror;
+pub mod question;
+pub mod rows;
+mod store;
+pub mod timers;
+
+pub use code::Code;
+pub use mirror::{Change, KeyRange, Mirror};
+pub use rows::{is_chunk_key, is_content_key};
+pub use store::{Batch, MemoryStore, Pair, Store, StoreError};

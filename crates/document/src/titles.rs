@@ -1,0 +1,119 @@
+//! The content of a group's index: a Yjs map with a text for each title that a board has been given.
+//!
+//! Each text has a key of its own, and holds the board's key, a date and the title. So no entry builds on another's,
+//! and a renaming only has to delete the entries that it has seen. Of those that remain, the latest counts.
+
+use std::collections::BTreeMap;
+
+use tessellate_wire::BoardKey;
+
+use super::block::{Anchor, Block, Content, Parent, kind};
+use super::ids::{Id, Ids};
+use super::reader::Reader;
+use super::state::BoardState;
+use super::union::Union;
+use super::writer::Writer;
+
+const MAP: Parent = Parent::Root("titles");
+/// The tag of a value that is a string.
+const TEXT: u8 = 119;
+
+#[derive(Debug, Default, Clone, PartialEq)]
+pub struct Title {
+    pub text: String,
+    pub given_unix_s: u64,
+    /// The board's entries, the losers included.
+    entries: Vec<Id>,
+}
+
+impl BoardState {
+    /// It passes over whatever else an editor has put in the index.
+    pub fn titles(&self) -> BTreeMap<BoardKey, Title> {
+        let ((union, _), mut titles) = (self.gather(&[]), BTreeMap::<BoardKey, Title>::new());
+        for block in union.blocks.iter().filter(|block| !union.deleted.overlaps(block.ids.first().into())) {
+            let Some((key, given_unix_s, text)) = parse_entry(block) else { continue };
+            let title = titles.entry(key).or_default();
+            title.entries.push(block.ids.first());
+            if given_unix_s >= title.given_unix_s {
+                (title.text, title.given_unix_s) = (text.into(), given_unix_s);
+            }
+        }
+        titles
+    }
+}
+
+/// The Yjs client under which a device writes to an index.
+#[derive(Default)]
+pub struct TitleWriter(Option<Id>);
+
+impl TitleWriter {
+    /// Changes `title`, and returns the update that does the same to the index.
+    pub fn write(
+        &mut self,
+        index: &BoardState,
+        new_client: u32,
+        (key, title): (BoardKey, &mut Title),
+        text: &str,
+        unix_s: u64,
+    ) -> Vec<u8> {
+        // An index that has been rebuilt may have shed the client's earlier entries.
+        let next = self.0.filter(|next| index.clock_of(next.client) == next.clock);
+        let id = next.unwrap_or(Id { client: new_client.into(), clock: 0 });
+        self.0 = Some(Id { clock: id.clock + 1, ..id });
+        let earlier =
+            std::mem::replace(title, Title { text: text.into(), given_unix_s: unix_s, entries: vec![id] });
+        let (name, mut value) = (format!("{:x}.{:x}", id.client, id.clock), Writer(vec![TEXT]));
+        value.text(&format!("{key} {unix_s} {text}"));
+        let block = Block {
+            ids: id.into(),
+            anchor: Anchor::Inside { parent: MAP, key: Some(&name) },
+            content: Content::List { kind: kind::VALUES, bytes: &value.0 },
+        };
+        let deleted = earlier.entries.into_iter().map(Ids::from).collect();
+        Union { blocks: vec![block], deleted, ..Union::default() }.encode()
+    }
+}
+
+fn parse_entry<'a>(block: &Block<'a>) -> Option<(BoardKey, u64, &'a str)> {
+    let (
+        Anchor::Inside { parent: MAP, key: Some(_) },
+        Content::List { kind: kind::VALUES, bytes: [TEXT, text @ ..] },
+    ) = (block.anchor, block.content)
+    else {
+        return None;
+    };
+    let mut fields = Reader::new(text).text().ok()?.splitn(3, ' ');
+    let entry = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?);
+    (entry.2.len() <= tessellate_group::MAX_TITLE_BYTES).then_some(entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: BoardKey = BoardKey([3; 16]);
+
+    fn index(updates: &[&Vec<u8>]) -> BoardState {
+        let mut state = BoardState::default();
+        updates.iter().for_each(|update| state.add(update.to_vec().into()).unwrap());
+        state
+    }
+
+    fn rename(client: u32, seen: &[&Vec<u8>], text: &str, unix_s: u64) -> Vec<u8> {
+        let index = index(seen);
+        let mut title = index.titles().remove(&KEY).unwrap_or_default();
+        TitleWriter::default().write(&index, client, (KEY, &mut title), text, unix_s)
+    }
+
+    #[test]
+    fn a_renaming_beats_what_it_has_seen_whatever_the_clocks_and_leaves_no_trace_of_it() {
+        let first = rename(9, &[], "secret plan", u64::MAX);
+        let (early, late) = (rename(8, &[&first], "early one", 5), rename(1, &[&first], "late one", 6));
+        let folded = index(&[&late, &first, &early]).encode();
+        assert_eq!(index(&[&folded]).titles()[&KEY].text, "late one");
+        let last = rename(2, &[&folded], " last ", 0);
+        let folded = index(&[&folded, &last]).encode();
+        assert_eq!(index(&[&folded]).titles()[&KEY].text, " last ");
+        assert!(["secret", "one"].iter().all(|word| !String::from_utf8_lossy(&folded).contains(word)));
+    }
+}

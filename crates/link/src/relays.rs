@@ -1,0 +1,295 @@
+//! What a device knows of each relay: at first hand, and by the word of the one in use.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, Strikes};
+use tessellate_wire::device::Pong;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{RelayId, RelaySet, Rng, Time};
+
+use super::spreading::Neighbours;
+use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
+use crate::agenda::{doubled, jittered, up_to};
+
+/// The round trip to each relay, as far as it is known.
+pub type Latencies = [Option<Duration>; RELAYS];
+
+#[derive(Default)]
+pub(super) struct Relays {
+    known: [Known; RELAYS],
+    pub preferred: Option<RelayId>,
+    /// The far one counts as just nearer than the near one.
+    pub detour: Option<Neighbours>,
+    /// A relay that stands in for the preferred one, and until when.
+    visit: Option<(RelayId, Time)>,
+    /// The last to be left, if that was for being stuck.
+    left_as_stuck: Option<RelayId>,
+    /// Those whose strikes were taken back, because the next relay was stuck too.
+    cleared: RelaySet,
+}
+
+#[derive(Default)]
+struct Known {
+    latency: Option<Duration>,
+    /// The least that the latency can be.
+    least_latency: Duration,
+    is_measured: bool,
+    /// The latency may be from another network, so the next round trip replaces it.
+    is_stale: bool,
+    strikes: Strikes,
+    /// Its warnings about a relay that then answered.
+    false_alarms: Strikes,
+    /// What the relay in use says is wrong with this one.
+    hearsay: Option<Condition>,
+    /// Dials in a row that came to nothing, and the wait after the last.
+    misses: u32,
+    pause: Range<Time>,
+    visited_at: Option<Time>,
+}
+
+impl Relays {
+    pub fn latencies(&self) -> Latencies {
+        self.known.each_ref().map(|known| known.latency)
+    }
+
+    /// Those whose latency is not known are `None`.
+    pub fn nearest_first(&self) -> [Option<RelayId>; RELAYS] {
+        let mut order = RelayId::ALL.map(|relay| self.latency(relay).map(|_| relay));
+        order.sort_by_key(|relay| relay.and_then(|relay| self.latency(relay)));
+        order
+    }
+
+    pub fn recall(&mut self, latencies: Latencies) {
+        self.known
+            .iter_mut()
+            .zip(latencies)
+            .for_each(|(known, latency)| (known.latency, known.is_stale) = (latency, true));
+    }
+
+    pub fn latency(&self, relay: RelayId) -> Option<Duration> {
+        self.known[relay.index()].latency
+    }
+
+    pub fn strikes(&self, relay: RelayId) -> &Strikes {
+        &self.known[relay.index()].strikes
+    }
+
+    /// Whether the device goes there on a warning alone.
+    pub fn is_believed(&self, relay: RelayId, now: Time) -> bool {
+        let Known { strikes, false_alarms, .. } = &self.known[relay.index()];
+        !strikes.is_avoided(now) && !false_alarms.is_avoided(now)
+    }
+
+    pub fn note_false_alarm(&mut self, relay: RelayId, now: Time) {
+        self.known[relay.index()].false_alarms.add(IF_WRONG, now);
+    }
+
+    pub fn hearsay(&self, relay: RelayId) -> Option<Condition> {
+        self.known[relay.index()].hearsay
+    }
+
+    pub fn has_missed(&self, relay: RelayId) -> bool {
+        self.known[relay.index()].misses > 0
+    }
+
+    /// When it may be dialled, by a device that can wait this long at most.
+    pub fn free_at(&self, relay: RelayId, longest: Duration) -> Time {
+        let pause = &self.known[relay.index()].pause;
+        pause.end.min(pause.start + longest)
+    }
+
+    /// The end of its pause, if that has begun since then.
+    pub fn pause_since(&self, relay: RelayId, since: Time) -> Option<Time> {
+        let pause = &self.known[relay.index()].pause;
+        (pause.start >= since).then_some(pause.end)
+    }
+
+    pub fn visited(&self, now: Time) -> Option<RelayId> {
+        self.visit.filter(|(_, until)| now < *until).map(|(relay, _)| relay)
+    }
+
+    pub fn visit_ends(&self) -> Option<Time> {
+        self.visit.map(|(_, until)| until)
+    }
+
+    pub fn standing(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let home = self.visited(now).or(self.preferred);
+        let is_preferred = condition == Condition::Ready && home == Some(relay);
+        let latency = match self.detour.filter(|detour| detour.far == relay) {
+            Some(detour) => {
+                self.latency(detour.near).map(|near| near.saturating_sub(Duration::from_nanos(1)))
+            }
+            None => self.latency(relay),
+        };
+        Standing { condition, is_preferred, latency: latency.unwrap_or(Duration::MAX) }
+    }
+
+    /// The standing of a relay that is not in use, and is no worse than `condition` otherwise.
+    pub fn as_candidate(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let past = if self.strikes(relay).is_avoided(now) { Condition::Avoided } else { Condition::Ready };
+        self.standing(relay, condition.max(past), now)
+    }
+
+    /// The best that a dial could show.
+    pub fn at_best(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let latency = self.known[relay.index()].least_latency;
+        Standing { latency, ..self.as_candidate(relay, condition, now) }
+    }
+
+    /// Queues only add to a round trip, so the least is kept.
+    pub fn measure(&mut self, relay: RelayId, round_trip: Duration) {
+        // What has just shortened this one may be a queue that has gone, and the others were timed in that too.
+        if self.latencies().iter().flatten().all(|earlier| round_trip + CLEAR_GAIN < *earlier) {
+            self.doubt_latencies();
+        }
+        let known = &mut self.known[relay.index()];
+        let least = known.at_most(round_trip);
+        (known.latency, known.least_latency, known.is_measured) = (Some(least), least, true);
+    }
+
+    /// Takes in the word of the relay in use. `earlier` is its last.
+    pub fn hear(&mut self, own: RelayId, word: &Pong, earlier: Option<Pong>) {
+        // A relay without a majority may be the one that is cut off.
+        let has_majority = word.reachable.len() >= MAJORITY;
+        let is_news = earlier.is_none_or(|earlier| !has_majority && earlier.reachable != word.reachable);
+        self.known[own.index()].hearsay = None;
+        for relay in own.others() {
+            let fault = |word: &Pong| match word.reachable.contains(relay) {
+                true if word.swamped.contains(relay) => Some(Condition::Useless),
+                true => word.busy.contains(relay).then_some(Condition::Impaired),
+                false => Some(Condition::Silent),
+            };
+            let known = &mut self.known[relay.index()];
+            known.hearsay = fault(word).filter(|_| has_majority);
+            if is_news || earlier.is_some_and(|earlier| fault(word) < fault(&earlier)) {
+                known.unpause();
+            }
+        }
+        self.bound_latencies(own, word);
+    }
+
+    /// No relay is further than the way through the own one, or nearer than its distance from that less the device's.
+    pub fn bound_latencies(&mut self, own: RelayId, word: &Pong) {
+        let near = self.latency(own).unwrap_or_default();
+        for relay in own.others() {
+            let known = &mut self.known[relay.index()];
+            let far = Duration::from_millis(word.round_trips_ms[relay.index()].into());
+            if far.is_zero() {
+                continue;
+            }
+            let most = known.at_most(near + far);
+            if !known.is_measured {
+                (known.least_latency, known.is_measured) = (far.saturating_sub(near), near <= CLEAR_GAIN);
+            }
+            // The relays' own round trips meet queues too.
+            (known.latency, known.least_latency) = (Some(most), known.least_latency.min(most));
+        }
+    }
+
+    /// A dial or a session came to nothing.
+    pub fn pause(&mut self, relay: RelayId, now: Time, rng: &mut Rng) {
+        let known = &mut self.known[relay.index()];
+        let is_busy = known.hearsay == Some(Condition::Impaired);
+        let wait = if is_busy { WORD_HOLDS_FOR } else { doubled(FIRST_PAUSE, known.misses) };
+        known.pause = now + up_to(FIRST_PAUSE / 2, rng)..now + jittered(wait, rng);
+        known.misses = known.misses.saturating_add(1);
+    }
+
+    pub fn unpause(&mut self, relay: RelayId) {
+        self.known[relay.index()].unpause();
+    }
+
+    /// The relay has been left for a fault.
+    pub fn strike(&mut self, relay: RelayId, was_wrong: bool, now: Time) {
+        // If the next relay is stuck too, the last was not to blame.
+        if let Some(earlier) = self.left_as_stuck.filter(|earlier| *earlier != relay && !was_wrong) {
+            if !self.strikes(earlier).are_recent(now) || self.cleared.len() + 1 >= RELAYS {
+                // That was another trouble, or every relay has had its turn.
+                self.cleared = RelaySet::default();
+            }
+            // But some that clear each other in a circle would keep the device from ever trying the rest.
+            if self.cleared.contains(relay) {
+                let between =
+                    std::mem::take(&mut self.cleared).iter().filter(|it| ![relay, earlier].contains(it));
+                // Each gets back its strike, and a second one.
+                for struck in between.flat_map(|it| [it, it]).chain([earlier]) {
+                    self.known[struck.index()].strikes.add(IF_STUCK, now);
+                }
+            } else {
+                self.known[earlier.index()].strikes = Strikes::default();
+                self.cleared.insert(earlier);
+            }
+        }
+        self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { IF_STUCK }, now);
+        self.left_as_stuck = (!was_wrong).then_some(relay);
+    }
+
+    /// Gives the relay another try at once.
+    pub fn pardon(&mut self, relay: RelayId, now: Time) {
+        let known = &mut self.known[relay.index()];
+        known.strikes.stop_avoiding(now);
+        known.unpause();
+        known.hearsay = None;
+    }
+
+    pub fn longest_unvisited(&self, relays: RelaySet) -> Option<RelayId> {
+        relays.iter().min_by_key(|relay| self.known[relay.index()].visited_at)
+    }
+
+    pub fn visit(&mut self, relay: RelayId, now: Time) {
+        self.known[relay.index()].visited_at = Some(now);
+        self.visit = Some((relay, now + SETTLE_IN));
+        self.pardon(relay, now);
+    }
+
+    pub fn prolong_visit(&mut self, now: Time) {
+        self.visit.iter_mut().for_each(|(_, until)| *until = now + SETTLE_IN);
+    }
+
+    pub fn mark_stale(&mut self, relay: RelayId) {
+        self.known[relay.index()].is_stale = true;
+    }
+
+    /// A measurement may have met a queue, and hearsay may be a lie.
+    pub fn doubt_everything(&mut self) {
+        self.doubt_latencies();
+        self.known.iter_mut().for_each(|known| known.hearsay = None);
+    }
+
+    fn doubt_latencies(&mut self) {
+        self.known.iter_mut().for_each(|known| (known.is_measured, known.least_latency) = Default::default());
+    }
+}
+
+impl Known {
+    fn at_most(&mut self, latency: Duration) -> Duration {
+        let is_stale = std::mem::take(&mut self.is_stale);
+        self.latency.filter(|_| !is_stale).map_or(latency, |was| was.min(latency))
+    }
+
+    fn unpause(&mut self) {
+        (self.misses, self.pause) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The device goes to the nearest relay that it does not avoid. The shorter its stays, the wider its circle.
+    #[test]
+    fn a_device_that_is_stuck_everywhere_soon_tries_every_relay() {
+        for stay_ms in [1_200, 2_000, 2_900, 5_000] {
+            let (mut relays, mut now, mut own) = (Relays::default(), Time(0), RelayId::ALL[0]);
+            let mut tried = RelaySet::default();
+            for _ in 0..16 {
+                tried.insert(own);
+                now = now + Duration::from_millis(stay_ms);
+                let next = own.others().min_by_key(|it| (relays.strikes(*it).is_avoided(now), it.index()));
+                relays.strike(std::mem::replace(&mut own, next.unwrap()), false, now);
+            }
+            assert_eq!(tried.len(), RELAYS, "it goes in a circle with stays of {stay_ms} ms");
+        }
+    }
+}

@@ -1,0 +1,367 @@
+//! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
+
+use tessellate_group::{Action, Identity, Intent, Reason, Renewals, Role};
+use tessellate_wire::{Set, Time, UserId};
+
+use super::nudge::Nudge;
+use super::wishes::Wish;
+use super::{Context, Goal, Group};
+use crate::changes::Part;
+use crate::refused::HAS_PUBLISHED;
+use crate::rows::Table;
+use crate::{ChangeId, Refused};
+
+/// Wishes in the same lane go out one at a time, since relays keep no order between intents.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    User(UserId),
+    Invites,
+    Title,
+    Name,
+    Keys,
+    /// The user's own rights, on which every other wish depends.
+    Everything,
+}
+
+impl Group {
+    /// Goes on while the device is locked out, so that locking an admin out does not put off a removal.
+    pub(super) fn sign_wishes(&mut self, context: &mut Context) {
+        while !self.catch_up.is_behind() && (self.sign_ready(context) || self.announce_rules(context)) {}
+    }
+
+    /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
+    fn sign_ready(&mut self, context: &mut Context) -> bool {
+        let own_user = context.account.identity().user();
+        if self
+            .wishes
+            .values()
+            .any(|wish| matches!(wish.goal, Goal::Add { .. } | Goal::Act(Action::RevokeInvite(_))))
+        {
+            self.load(context.host, context.account);
+        }
+        let mut earlier: Set<Lane> = Set::default();
+        let (mut ready, mut follows_removal) = (Vec::new(), false);
+        // Its snapshot may take long, and an older link must not stay open for that.
+        let mut is_link_waiting = false;
+        let mut overtaken: Vec<u64> = Vec::new();
+        let is_barrier = |goal: &Goal| goal.lane(own_user) == Some(Lane::Everything);
+        let goals = self.wishes.iter().map(|(id, wish)| (id, &wish.goal));
+        let pressing: Vec<_> =
+            goals.filter(|(_, goal)| goal.shuts_out_a_reader() || is_barrier(goal)).collect();
+        let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
+        let first_shutting_out =
+            shutting_out.map(|(id, wish)| wish.asked_as(*id)).chain(context.first_unsent).min();
+        for (id, wish) in &self.wishes {
+            let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
+                let follows =
+                    earlier.contains(&Lane::Everything) || lane == Lane::Everything && !earlier.is_empty();
+                !(earlier.insert(lane) || is_link_waiting && self.revokes_an_open_link(&wish.goal)) || follows
+            });
+            // Signed any sooner, a new link would be ended by the removal that was asked before it.
+            let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
+            // And a text would be sealed with a key that the removed reader has.
+            let awaits_removal = awaits_removal
+                || matches!(wish.goal, Goal::SetTitle(_) | Goal::SetName(_))
+                    && first_shutting_out.is_some_and(|first| first < wish.asked_as(*id));
+            follows_removal |= wish.goal.is_removal();
+            // The device's earlier work would be refused, and it could not send that again.
+            let awaits_outbox = wish.intent.is_none()
+                && wish.goal.ends_writing(own_user)
+                && context.host.is_sending(self.id());
+            let mut awaits_snapshot = || {
+                let later = || pressing.iter().filter(|(other, _)| *other > id).map(|(_, goal)| *goal);
+                if !wish.goal.shares()
+                    || self.adds_a_member(&wish.goal)
+                    || context.host.may_share(self.id(), *id)
+                {
+                    return false;
+                }
+                is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
+                // The removal of the user who has yet to be added shuts out nobody by going first.
+                let is_overtaken = later()
+                    .filter(|goal| {
+                        !wish.goal.adds_whom_it_removes(goal) || context.host.knows_of_residue(self.id())
+                    })
+                    .any(|goal| wish.goal.must_precede(goal, context.account.identity()))
+                    || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
+                // The device may have yet to read a deletion, and a moment of membership is enough to read under it.
+                overtaken.extend(is_overtaken.then_some(*id));
+                true
+            };
+            if wish.intent.is_none()
+                && !is_held_back
+                && !awaits_removal
+                && !awaits_outbox
+                && !awaits_snapshot()
+            {
+                ready.push(*id);
+            }
+        }
+        let (wishes, mut incomplete) = (self.wishes.len(), Set::default());
+        for id in overtaken {
+            let why =
+                Refused("a removal was asked for before the board was free of its deleted content".into());
+            self.end_wish(context, id, self.wishes[&id].goal.refused(why));
+        }
+        ready.retain(|id| match self.is_seating_needed(context, *id) {
+            Some(false) => {
+                self.end_wish(context, *id, Part::Done);
+                false
+            }
+            is_needed => is_needed.is_some(),
+        });
+        // One change's adds wait for each other's lookups, so that they share a commit.
+        for wish in ready.iter().map(|id| &self.wishes[id]) {
+            if let Some(user) = wish.goal.looks_up().filter(|user| !self.directories.contains_key(user)) {
+                context.lookups.want(user, self.id());
+                incomplete.extend((!context.lookups.is_in_doubt(user)).then_some(wish.change));
+            }
+        }
+        ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
+        let mut has_ended = self.wishes.len() < wishes;
+        let is_shared = ready.iter().any(|id| self.wishes[id].goal.shares());
+        let renewals = if is_shared { context.host.renewals(self.id()) } else { Renewals::default() };
+        for id in ready {
+            if self.is_already_met(id) {
+                self.end_wish(context, id, Part::Done);
+            } else {
+                match self.action_for(context, id) {
+                    Ok(Some(action)) => self.sign(context, id, action, &renewals),
+                    Ok(None) => {}
+                    Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
+                }
+            }
+            has_ended |= !self.wishes.contains_key(&id);
+        }
+        has_ended
+    }
+
+    /// That lets in no newcomer, since it gives way to any removal of the user that the device has yet to hear of.
+    fn adds_a_member(&self, goal: &Goal) -> bool {
+        matches!((goal, &self.replica), (Goal::Add { user, .. }, Some(replica))
+            if replica.member.roster().role(*user).is_some())
+    }
+
+    fn revokes_an_open_link(&self, goal: &Goal) -> bool {
+        matches!((goal, &self.replica), (Goal::Act(Action::RevokeInvite(link)), Some(replica))
+            if replica.member.roster().invites().any(|(open, _)| open == *link))
+    }
+
+    /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.
+    pub(super) fn is_already_met(&self, id: u64) -> bool {
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        matches!((&self.wishes[&id].goal, roster), (Goal::Act(Action::Revoke(revocation)), Some(roster))
+            if roster.upholds(revocation) && !roster.seats_any_disowned_by(revocation))
+    }
+
+    /// `None` while the action cannot be made yet.
+    fn action_for(&mut self, context: &mut Context, id: u64) -> Result<Option<Action>, Refused> {
+        let group = self.id();
+        let title = match &self.wishes[&id] {
+            Wish { goal: Goal::Create | Goal::Join(_) | Goal::CheckRecoveryKey, .. } => return Ok(None),
+            // The directory decides first, so that no group takes a revocation that relays refuse.
+            Wish { goal: Goal::Act(Action::Revoke(_)), .. }
+                if context.changes.is_posting_to(context.account.keys_topic()) =>
+            {
+                return Ok(None);
+            }
+            Wish { goal: Goal::Act(Action::Revoke(revocation)), .. }
+                if revocation.user() == context.account.identity().user()
+                    && !context.account.directory.upholds(revocation) =>
+            {
+                return Err(Reason::BadRevocation.into());
+            }
+            Wish { goal, .. }
+                if goal.is_in_every_group() && !context.pacing.may_start(group, context.host.clock().now) =>
+            {
+                return Ok(None);
+            }
+            Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
+            Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {
+                let Some(unix_s) = context.host.date() else { return Ok(None) };
+                let mut action = action.clone();
+                if let Action::CreateInvite { expires_unix_s, .. }
+                | Action::CreateInviteOnTerms { expires_unix_s, .. } = &mut action
+                {
+                    // The date counts whole seconds, and the present one is partly over.
+                    *expires_unix_s = Some((unix_s + 1).saturating_add(*valid_for_s));
+                }
+                return Ok(Some(action));
+            }
+            &Wish { goal: Goal::Add { user, role }, change, .. } => {
+                let Some(unix_s) = context.host.date() else { return Ok(None) };
+                self.load(context.host, context.account);
+                let Some((directory, _)) = self.directories.get(&user) else { return Ok(None) };
+                if directory.records().is_empty() {
+                    self.directories.remove(&user);
+                    return Err(Refused(format!("no user {user} {HAS_PUBLISHED}")));
+                }
+                if self.is_member_as_other(user, role) {
+                    return Err(Reason::AlreadyMember.into());
+                }
+                context.invite(user, directory.revoked_devices(), group, change);
+                let add = directory.add(role, unix_s, context.host.rng());
+                return Ok(Some(self.fit_to_record(context, add, change)));
+            }
+            Wish { goal: Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user), .. } => {
+                let date = context.host.date().filter(|_| self.directories.contains_key(user));
+                let Some(unix_s) = date else { return Ok(None) };
+                return self
+                    .seating_action(context, id, unix_s)
+                    .map(Some)
+                    .ok_or(Reason::AlreadyMember.into());
+            }
+            _ if self.summary.key.is_none() => return Ok(None),
+            Wish { goal: Goal::SetName(name), .. } => {
+                let name = name.clone();
+                let Some(member) = self.member(context.host, context.account) else { return Ok(None) };
+                let action = member.set_name(&name, context.host.rng());
+                return action.map(Some).map_err(|error| Refused(error.to_string()));
+            }
+            Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),
+            Wish { goal: Goal::Rotate, .. } => None,
+        };
+        let Some(replica) = self.load(context.host, context.account) else { return Ok(None) };
+        let action = match title {
+            Some(title) => replica.member.set_title(&title, context.host.rng()),
+            None => {
+                replica.note_new_secrets();
+                replica.member.update_key(context.host.rng())
+            }
+        };
+        action.map(Some).map_err(|error| Refused(error.to_string()))
+    }
+
+    /// The rotations that were asked for right after this one, if it has lost a race or a seat has lately needed new
+    /// keys. Running copies of a device would otherwise leave each other behind until their allowance is spent.
+    fn rotations_following(&self, id: u64, now: Time) -> Vec<u64> {
+        let asked = self.wishes.range(id..).filter(|(_, wish)| wish.goal.keeps_order());
+        let mut rotations = asked.take_while(|(_, wish)| matches!(wish.goal, Goal::Rotate));
+        let may_have_copies = |wish: &Wish| wish.remakes > 0 || now < self.upkeep.checkpoints_resume_at;
+        let is_shared = rotations.next().is_some_and(|(first, wish)| *first == id && may_have_copies(wish));
+        rotations.map(|(later, _)| *later).filter(|_| is_shared).collect()
+    }
+
+    fn sign(&mut self, context: &mut Context, id: u64, action: Action, renewals: &Renewals) {
+        let (group, epoch) = (self.id(), self.info().epoch);
+        let also_serves = self.rotations_following(id, context.host.clock().now);
+        let Some(wish) = self.wishes.get_mut(&id) else { return };
+        wish.also_serves = also_serves;
+        let clock = context.host.clock();
+        let looked_up = wish.goal.looks_up().and_then(|user| self.directories.remove(&user));
+        let looked_up_unix_s =
+            looked_up.map(|(_, at)| clock.unix_s.saturating_sub((clock.now - at).as_secs()));
+        let renewals = if wish.goal.shares() { renewals.clone() } else { Renewals::default() };
+        let identity = context.account.identity();
+        let intent =
+            Intent::sign_as(identity, group, epoch, action, wish.request(), looked_up_unix_s, renewals);
+        (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
+        wish.note_digest(group);
+        context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
+        wish.post(context.host, group);
+        self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));
+    }
+}
+
+impl Wish {
+    /// Its place in the order of the app's calls. Wishes and changes draw their ids from one counter.
+    fn asked_as(&self, id: u64) -> ChangeId {
+        self.change.unwrap_or(ChangeId(id))
+    }
+}
+
+impl Goal {
+    /// Whether it changes the user's devices, as like wishes do in all its other groups.
+    pub(super) fn is_in_every_group(&self) -> bool {
+        matches!(self, Goal::Act(Action::Revoke(_) | Action::AddDevice(_)))
+    }
+
+    /// Whether it lets a newcomer in.
+    fn shares(&self) -> bool {
+        matches!(self, Goal::Add { .. } | Goal::Invite { .. })
+    }
+
+    fn ends_writing(&self, own_user: UserId) -> bool {
+        match self {
+            Goal::Act(Action::Leave) => true,
+            Goal::Act(
+                Action::RemoveUser(user)
+                | Action::RemoveUserKeepingLinks(user)
+                | Action::SetRole { user, role: Role::Viewer },
+            ) => *user == own_user,
+            _ => false,
+        }
+    }
+
+    /// Whether it waits for an earlier change to the user's own rights.
+    pub(super) fn keeps_order(&self) -> bool {
+        matches!(self, Goal::Join(_)) || self.lane(UserId([0; 32])).is_some()
+    }
+
+    fn is_removal(&self) -> bool {
+        matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
+    }
+
+    fn shuts_out_a_reader(&self) -> bool {
+        self.is_removal()
+            || matches!(self, Goal::Act(Action::RemoveUserKeepingLinks(_) | Action::RevokeInvite(_)))
+    }
+
+    /// Whether an add or a link cannot go on waiting for its snapshot, since this later removal would otherwise overtake it
+    /// and change its outcome.
+    fn must_precede(&self, removal: &Goal, own: &Identity) -> bool {
+        let ends_this_device = match removal {
+            Goal::Act(Action::Revoke(revocation)) => revocation.disowns(&own.credential),
+            Goal::Act(Action::RemoveDevice(device)) => *device == own.device(),
+            _ => false,
+        };
+        ends_this_device || self.is_undone_by(removal, own.user())
+    }
+
+    fn adds_whom_it_removes(&self, removal: &Goal) -> bool {
+        matches!(
+            (self, removal),
+            (Goal::Add { user, .. }, Goal::Act(Action::RemoveUser(removed) | Action::RemoveUserKeepingLinks(removed)))
+                if user == removed
+        )
+    }
+
+    /// Whether this later removal takes back an add or a link.
+    fn is_undone_by(&self, removal: &Goal, own_user: UserId) -> bool {
+        match (self, removal) {
+            (_, Goal::Act(Action::Delete)) => true,
+            (Goal::Add { user, .. }, Goal::Act(Action::RemoveUserKeepingLinks(removed))) => user == removed,
+            _ if !removal.is_removal() => false,
+            (Goal::Add { .. }, _) => self.lane(own_user) == removal.lane(own_user),
+            // A removal ends earlier links, but the use of a link code does not.
+            (_, Goal::Act(Action::Revoke(revocation))) => !revocation.is_of_code(),
+            _ => removal.lane(own_user) != Some(Lane::Everything),
+        }
+    }
+
+    fn lane(&self, own_user: UserId) -> Option<Lane> {
+        Some(match self {
+            Goal::Add { user, .. }
+            | Goal::Act(
+                Action::RemoveUser(user)
+                | Action::RemoveUserKeepingLinks(user)
+                | Action::SetRole { user, .. },
+            ) => {
+                if *user == own_user {
+                    Lane::Everything
+                } else {
+                    Lane::User(*user)
+                }
+            }
+            Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
+            Goal::Act(Action::Leave | Action::Delete) | Goal::CheckRecoveryKey => Lane::Everything,
+            Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
+                Lane::Invites
+            }
+            Goal::SetTitle(_) => Lane::Title,
+            Goal::SetName(_) => Lane::Name,
+            Goal::Rotate => Lane::Keys,
+            Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
+        })
+    }
+}
