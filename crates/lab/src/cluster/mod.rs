@@ -2,6 +2,7 @@
 
 mod node;
 mod reading;
+mod throttle;
 
 use std::path::Path;
 use std::thread::{self, JoinHandle};
@@ -115,11 +116,12 @@ impl Host {
                 Step::Fault { fault, is_on } => {
                     // A kill waits for its process to end, so the last node would otherwise die late.
                     let is_fatal = is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe);
-                    for kind in is_fatal.then_some(FaultKind::Pause).into_iter().chain([fault.kind]) {
-                        let mut struck =
-                            self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
-                        struck.try_for_each(|process| process.set_fault(kind, is_on))?;
+                    let struck = self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
+                    let mut struck: Vec<_> = struck.collect();
+                    if is_fatal {
+                        struck.iter_mut().try_for_each(|process| process.stop())?;
                     }
+                    struck.iter_mut().try_for_each(|process| process.set_fault(fault, is_on))?;
                     if !is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe) {
                         let started = self.nodes.iter().filter(|process| fault.strikes(process.node.id));
                         repairs.extend(started.map(|process| {

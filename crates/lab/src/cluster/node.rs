@@ -7,8 +7,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tessellate_node::cluster::ClusterNode;
 use tessellate_node::config::DiskFaults;
 
+use super::throttle::Throttle;
 use crate::process::{Process, Usage, pinned};
-use crate::workload::FaultKind;
+use crate::workload::{Fault, FaultKind};
 
 pub const FAULTS_FILE: &str = "disk-faults.toml";
 const LOG_FILE: &str = "node.log";
@@ -20,23 +21,27 @@ pub struct NodeProcess {
     cpus: Option<String>,
     child: Option<Process>,
     disk: DiskFaults,
+    is_paused: bool,
+    /// Of each `slow_node` fault that is on. They multiply.
+    shares: Vec<f64>,
+    throttle: Option<Throttle>,
     /// Of the node's earlier processes.
     past_cpu_us: u64,
 }
 
 impl NodeProcess {
     pub fn start(node: ClusterNode, cpus: Option<String>) -> Result<NodeProcess> {
-        let mut process =
-            NodeProcess { node, cpus, child: None, disk: DiskFaults::default(), past_cpu_us: 0 };
+        let (child, disk, is_paused, shares, throttle, past_cpu_us) = Default::default();
+        let mut process = NodeProcess { node, cpus, child, disk, is_paused, shares, throttle, past_cpu_us };
         process.write_disk_faults()?;
         process.spawn()?;
         Ok(process)
     }
 
     /// Begins or ends a fault. The links see to partitions.
-    pub fn set_fault(&mut self, kind: FaultKind, is_on: bool) -> Result<()> {
-        match kind {
-            FaultKind::Kill | FaultKind::Wipe if !is_on => self.spawn(),
+    pub fn set_fault(&mut self, fault: &Fault, is_on: bool) -> Result<()> {
+        match fault.kind {
+            FaultKind::Kill | FaultKind::Wipe if !is_on => self.spawn().and_then(|()| self.pace()),
             FaultKind::Kill => {
                 self.kill();
                 Ok(())
@@ -47,8 +52,16 @@ impl NodeProcess {
                 Ok(std::fs::create_dir(self.node.data_dir())?)
             }
             FaultKind::Pause => {
-                let signal = if is_on { Signal::STOP } else { Signal::CONT };
-                Ok(self.child.iter().try_for_each(|child| kill_process(Pid::from_child(&child.0), signal))?)
+                self.is_paused = is_on;
+                self.pace()
+            }
+            FaultKind::SlowNode => {
+                if is_on {
+                    self.shares.extend(fault.share);
+                } else if let Some(index) = self.shares.iter().position(|share| Some(*share) == fault.share) {
+                    self.shares.remove(index);
+                }
+                self.pace()
             }
             FaultKind::SlowDisk => {
                 self.disk.sync_delay_ms = if is_on { SLOW_SYNC_MS } else { 0 };
@@ -60,6 +73,11 @@ impl NodeProcess {
             }
             FaultKind::Partition | FaultKind::CutTrunks | FaultKind::CutOneWay => Ok(()),
         }
+    }
+
+    pub fn stop(&mut self) -> Result<()> {
+        self.throttle = None;
+        self.signal(Signal::STOP)
     }
 
     pub fn usage(&self) -> Usage {
@@ -89,6 +107,22 @@ impl NodeProcess {
             self.child = Some(Process::spawn(&mut command)?);
         }
         Ok(())
+    }
+
+    /// Lets the process run as much as its faults allow.
+    fn pace(&mut self) -> Result<()> {
+        if self.is_paused {
+            return self.stop();
+        }
+        self.throttle = None;
+        if let Some(child) = self.child.as_ref().filter(|_| !self.shares.is_empty()) {
+            self.throttle = Some(Throttle::start(Pid::from_child(&child.0), self.shares.iter().product())?);
+        }
+        self.signal(Signal::CONT)
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.child.iter().try_for_each(|child| kill_process(Pid::from_child(&child.0), signal))?)
     }
 
     fn kill(&mut self) {

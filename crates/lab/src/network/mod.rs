@@ -78,8 +78,8 @@ impl Network {
 
     /// Whether the relays need anything between them.
     pub fn shapes_trunks(&self) -> bool {
-        let Links { regions, relay_jitter_ms, relay_loss_percent, .. } = self.links;
-        regions || relay_jitter_ms > 0.0 || relay_loss_percent > 0.0 || self.cuts_trunks()
+        let Links { regions, relay_jitter_ms, relay_loss_percent, relay_reorder_percent, .. } = self.links;
+        regions || relay_jitter_ms + relay_loss_percent + relay_reorder_percent > 0.0 || self.cuts_trunks()
     }
 
     pub fn periods(&self) -> &[(Span, Conditions)] {
@@ -108,7 +108,7 @@ impl Conditions {
         for (_, fault) in timeline.faults.iter().filter(|(span, _)| at > 0 && span.contains(&at)) {
             let struck = RelaySet::from_iter(fault.relays.iter().copied());
             match fault.kind {
-                FaultKind::Kill | FaultKind::Wipe | FaultKind::Pause if fault.node.is_none() => {
+                FaultKind::Kill | FaultKind::Wipe | FaultKind::Pause if fault.strikes_whole_relays() => {
                     struck.iter().for_each(|relay| working.remove(relay));
                 }
                 FaultKind::Partition => [&mut trunk, &mut access].into_iter().for_each(|m| cut(m, struck)),

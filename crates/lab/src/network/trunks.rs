@@ -1,4 +1,4 @@
-//! Delay, jitter, loss and cuts between relays, as UDP proxies.
+//! Delay, jitter, loss, reordering and cuts between relays, as UDP proxies.
 //!
 //! Each node gets a stand-in socket, which nodes of other relays dial. A packet from A to B's stand-in
 //! leaves for B from A's stand-in, so replies take the same way and the proxies keep no state per flow.
@@ -137,18 +137,26 @@ impl Shared {
             if delay == NEVER {
                 continue;
             }
-            let mut bytes = Vec::with_capacity(len);
-            let kept =
-                buffer[..len].chunks(stride).filter(|_| !rng.random_bool(links.relay_loss_percent / 100.0));
-            kept.for_each(|packet| bytes.extend_from_slice(packet));
             // Jitter comes from queues, which keep order.
             let jitter = time::from_ms(links.relay_jitter_ms * rng.random::<f64>());
             let without_jitter = now + time::duration(delay);
             let due = last_due[source].max(without_jitter + time::duration(jitter));
             last_due[source] = due;
-            if !bytes.is_empty()
-                && queue.send(Train { due, without_jitter, from, bytes, packet_bytes: stride }).is_err()
-            {
+            let train = |due, bytes| Train { due, without_jitter, from, bytes, packet_bytes: stride };
+            let (mut in_order, mut held) = (Vec::with_capacity(len), Vec::new());
+            for packet in buffer[..len].chunks(stride) {
+                if rng.random_bool(links.relay_loss_percent / 100.0) {
+                    continue;
+                }
+                if rng.random_bool(links.relay_reorder_percent / 100.0) {
+                    let longer = time::duration(time::from_ms(links.relay_reorder_ms * rng.random::<f64>()));
+                    held.push(train(due + longer, packet.to_vec()));
+                } else {
+                    in_order.extend_from_slice(packet);
+                }
+            }
+            let in_order = (!in_order.is_empty()).then(|| train(due, in_order));
+            if in_order.into_iter().chain(held).any(|train| queue.send(train).is_err()) {
                 return;
             }
         }
@@ -235,6 +243,21 @@ mod tests {
             got.push(packet[0]);
         }
         assert!(got.is_sorted() && (70..130).contains(&got.len()), "{got:?}");
+    }
+
+    #[test]
+    fn packets_that_are_held_are_overtaken_and_still_arrive() {
+        let network = network("relay_reorder_percent = 20, relay_reorder_ms = 300", "");
+        let ([washington, frankfurt], stand_ins) = two_nodes(network, RunClock::default());
+        (0..200).for_each(|number| assert_eq!(washington.send_to(&[number], stand_ins[1]).unwrap(), 1));
+        let (mut got, mut packet) = (Vec::new(), [0]);
+        while frankfurt.recv_from(&mut packet).is_ok() {
+            got.push(packet[0]);
+        }
+        let overtaken = (0..got.len()).filter(|at| got[..*at].iter().any(|earlier| *earlier > got[*at]));
+        assert!((10..70).contains(&overtaken.count()), "{got:?}");
+        got.sort_unstable();
+        assert!(got.into_iter().eq(0..200));
     }
 
     #[test]

@@ -11,6 +11,9 @@ pub struct Links {
     /// Each packet between relays is held for up to this much longer.
     pub relay_jitter_ms: f64,
     pub relay_loss_percent: f64,
+    /// So many packets between relays are held for up to `relay_reorder_ms`, while later ones pass them.
+    pub relay_reorder_percent: f64,
+    pub relay_reorder_ms: f64,
     /// One way, from a device to the relay in its own region.
     pub device_delay_ms: f64,
     pub device_jitter_ms: f64,
@@ -54,6 +57,11 @@ impl Links {
         for percent in added.chain([self.relay_loss_percent, self.device_loss_percent]) {
             ensure!((0.0..100.0).contains(&percent), "a loss of {percent}% is out of range");
         }
+        ensure!(
+            (0.0..=100.0).contains(&self.relay_reorder_percent)
+                && (self.relay_reorder_percent > 0.0) == (self.relay_reorder_ms > 0.0),
+            "reordering needs a `relay_reorder_percent` of up to 100, and `relay_reorder_ms`"
+        );
         for class in &self.classes {
             let mut amounts = [class.down_mbit_s, class.up_mbit_s, Some(class.share)].into_iter().flatten();
             let is_sound = amounts.all(|amount| amount > 0.0) && !class.name.is_empty();

@@ -1,9 +1,11 @@
 //! Phases, and what happens in them.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{NodeId, RelayId};
 
 use super::teams::yes;
@@ -46,6 +48,10 @@ pub struct Fault {
     pub relays: Vec<RelayId>,
     /// One node of each of those relays. All their nodes if not given.
     pub node: Option<u16>,
+    /// In place of `node`: one of every so many nodes, spread over the relays and the cells.
+    pub one_in: Option<NonZeroUsize>,
+    /// For `slow_node`: the share of the time in which the node runs.
+    pub share: Option<f64>,
     /// For `cut_one_way`: the relays that no longer hear those. All others if not given.
     pub to: Option<Vec<RelayId>>,
 }
@@ -65,6 +71,8 @@ pub enum FaultKind {
     CutTrunks,
     /// What these relays send to others is lost, and what others send still arrives.
     CutOneWay,
+    /// As on a virtual machine whose host is short of processors.
+    SlowNode,
     SlowDisk,
     FullDisk,
 }
@@ -196,7 +204,14 @@ impl Timeline {
 
 impl Fault {
     pub fn strikes(&self, node: NodeId) -> bool {
-        self.relays.contains(&node.relay) && self.node.is_none_or(|number| number == node.number)
+        let is_picked = self.one_in.map(NonZeroUsize::get).is_none_or(|one_in| {
+            (usize::from(node.number) + node.relay.index() * one_in.div_ceil(RELAYS)).is_multiple_of(one_in)
+        });
+        self.relays.contains(&node.relay) && self.node.is_none_or(|number| number == node.number) && is_picked
+    }
+
+    pub fn strikes_whole_relays(&self) -> bool {
+        self.node.is_none() && self.one_in.is_none_or(|one_in| one_in.get() == 1)
     }
 }
 
@@ -222,6 +237,15 @@ impl Phase {
             ensure!(fault.for_s.is_none_or(|seconds| seconds > 0.0), "`for_s` must be above zero");
             let exists = fault.node.is_none_or(|node| usize::from(node) < workload.nodes_per_relay);
             ensure!(exists, "a fault names a node that relays do not have");
+            ensure!(fault.node.is_none() || fault.one_in.is_none(), "give `node` or `one_in`, not both");
+            ensure!(
+                fault.share.is_some() == (fault.kind == FaultKind::SlowNode),
+                "`slow_node` needs a `share`, and no other fault takes one"
+            );
+            ensure!(
+                fault.share.is_none_or(|share| (0.01..1.0).contains(&share)),
+                "`share` is 0.01 to below 1"
+            );
             ensure!(
                 fault.to.is_none() || fault.kind == FaultKind::CutOneWay,
                 "only `cut_one_way` takes `to`"
@@ -242,5 +266,25 @@ impl Phase {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::network::tests::workload;
+
+    #[test]
+    fn one_node_in_fifteen_is_spread_over_relays_and_cells() {
+        let fault = "{ at_s = 0, do = 'slow_node', relays = [0, 1, 2, 3, 4], one_in = 15, share = 0.5 }";
+        let fault = &workload("", fault).phases[0].faults[0];
+        let struck = |nodes: u16| {
+            let all = (0..nodes).flat_map(|number| RelayId::ALL.map(|relay| NodeId { relay, number }));
+            all.filter(|node| fault.strikes(*node))
+                .map(|node| (node.relay.index(), node.number))
+                .collect::<Vec<_>>()
+        };
+        assert_eq!(struck(3), [(0, 0)]);
+        assert_eq!(struck(15), [(0, 0), (4, 3), (3, 6), (2, 9), (1, 12)]);
     }
 }
