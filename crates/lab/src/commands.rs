@@ -121,7 +121,10 @@ pub struct WorkArguments {
     /// Also writes the history, a group to a line.
     #[arg(long)]
     history: Option<PathBuf>,
-    /// Four if not given, or an equal share of the processors for teams with their own workers.
+    /// Takes only four threads, or for teams with their own workers an equal share of the processors at a low priority.
+    /// Otherwise the worker uses the whole machine.
+    #[arg(long)]
+    shares_machine: bool,
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
@@ -209,10 +212,10 @@ fn work(arguments: &WorkArguments) -> Result<()> {
     let teams = plan::teams(&workload, seed, share);
     let own_workers = teams.iter().map(|team| workload.teams[team.class].own_workers).max().unwrap_or(0);
     // Idle threads cost wake-ups, so only heavy teams get every processor. They yield to nodes and other teams.
-    let threads =
-        processors.checked_div(own_workers).map_or(SHARED_THREADS.min(processors), |each| each.max(1));
+    let part = processors.checked_div(own_workers).map_or(SHARED_THREADS.min(processors), |each| each.max(1));
+    let threads = if arguments.shares_machine { part } else { processors };
     let threads = arguments.threads.map_or(threads, Into::into);
-    if own_workers > 0 {
+    if arguments.shares_machine && own_workers > 0 {
         rustix::process::nice(HEAVY_NICENESS)?;
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();

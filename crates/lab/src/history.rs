@@ -31,11 +31,17 @@ pub struct Seat {
     #[serde(default)]
     pub link_class: Option<usize>,
     pub is_full: bool,
+    /// Whether its edits and views are samples. Only a full device's are.
+    #[serde(default)]
+    pub is_timed: bool,
     pub is_writer: bool,
     /// Whether it is a member, as far as it knows.
     pub is_member: bool,
     /// The lab took it off the network, so nothing is expected of it.
     pub is_away: bool,
+    /// When the lab cut its link for good.
+    #[serde(default)]
+    pub silenced: Option<Micros>,
     /// When it was a member, online, with the board open and complete.
     pub watching: Vec<Span>,
     /// When the lab had taken it offline.
@@ -196,9 +202,11 @@ impl Seat {
             region,
             link_class: None,
             is_full: false,
+            is_timed: false,
             is_writer: false,
             is_member: false,
             is_away: false,
+            silenced: None,
             watching: Vec::new(),
             absences: Vec::new(),
             is_viewer: false,

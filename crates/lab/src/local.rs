@@ -167,7 +167,7 @@ impl Worker {
             crate::process::allow_huge_pages(&mut command)?;
         }
         command.arg("work").arg(&arguments.workload).args(arguments.overrides.to_arguments());
-        command.args([format!("--index={index}"), format!("--count={count}")]);
+        command.args([format!("--index={index}"), format!("--count={count}")]).arg("--shares-machine");
         command.arg("--federation").arg(federation).arg("--result").arg(&result);
         if options.history {
             command.arg("--history").arg(dir.join(format!("history-{index}.jsonl")));

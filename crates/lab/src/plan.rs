@@ -24,8 +24,10 @@ pub struct TeamPlan {
     pub regions: Vec<Region>,
     pub founders: usize,
     pub writers: usize,
-    /// The devices that are full in a full group, in order: the first, the last, and evenly between.
-    pub full_devices: Vec<usize>,
+    /// The devices whose edits and views are timed in a full group, in order: the first, the last, and evenly between.
+    pub timed_devices: Vec<usize>,
+    /// So many of the first devices are full too, in the first group.
+    full_admins: usize,
     pub groups: Vec<GroupPlan>,
     pub changes_per_s: f64,
 }
@@ -50,7 +52,8 @@ pub struct Arrivals {
     rng: SmallRng,
 }
 
-/// Teams are dealt out in turn, busiest first, so workers get about the same load.
+/// Teams are dealt out in turn, busiest first, so workers get about the same load. Those with timed devices go round
+/// first, since they recur at even gaps and would otherwise fall to the same few workers.
 pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
     let reserved = reserved_workers(workload, share.count);
     let (mut taken, mut shared) = (0, (reserved..share.count).cycle());
@@ -59,8 +62,13 @@ pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
         let total_weight = (0..class.count * class.groups).map(|rank| zipf(class, rank)).sum();
         let mut own = (taken..reserved.min(taken + class.own_workers)).cycle();
         taken += class.own_workers;
-        let mine = (0..class.count).filter(|_| own.next().or_else(|| shared.next()) == Some(share.index));
-        plans.extend(mine.map(|number| TeamPlan::new(class, index, number, seed, total_weight)));
+        let has_burst = workload.has_burst(index);
+        let mut mine: Vec<usize> = (0..class.count).collect();
+        mine.sort_by_cached_key(|number| !(0..class.groups).any(|group| is_full(class, *number, group)));
+        mine.retain(|_| own.next().or_else(|| shared.next()) == Some(share.index));
+        mine.sort_unstable();
+        let mine = mine.into_iter().map(|number| TeamPlan::new(class, index, number, seed, total_weight));
+        plans.extend(mine.map(|plan| if has_burst { plan.with_full_admins(class) } else { plan }));
     }
     plans
 }
@@ -96,12 +104,7 @@ impl TeamPlan {
         let regions = regions.collect();
 
         let groups = (0..class.groups).map(|group| {
-            // From the quiet end, so that full groups are not busier than their share.
-            // No full device keeps up with a whole team that writes as fast as it can.
-            let is_within_team = class.count == 1 || class.window.is_some();
-            let nth =
-                if is_within_team { class.groups - 1 - group } else { (class.count - 1 - number) / sizes };
-            let is_full = is_chosen(nth, class.full_share);
+            let (nth, is_full) = (quietness(class, number, group), is_full(class, number, group));
             GroupPlan {
                 weight: zipf(class, group * class.count + number) / total_weight,
                 is_full,
@@ -111,7 +114,7 @@ impl TeamPlan {
         });
         let changes_per_s = class.changes_per_min / 60.0 / class.count as f64;
         let full = class.full_devices.map_or(devices, |full| full.min(devices));
-        let full_devices = (0..full).map(|nth| nth * (devices - 1) / (full - 1).max(1)).collect();
+        let timed_devices = (0..full).map(|nth| nth * (devices - 1) / (full - 1).max(1)).collect();
         TeamPlan {
             class: index,
             number,
@@ -119,10 +122,17 @@ impl TeamPlan {
             regions,
             founders,
             writers,
-            full_devices,
+            timed_devices,
+            full_admins: 0,
             groups: groups.collect(),
             changes_per_s,
         }
+    }
+
+    /// A light device adds members without the snapshot that a user's device would make first.
+    fn with_full_admins(mut self, class: &TeamClass) -> TeamPlan {
+        self.groups[0].is_full = true;
+        TeamPlan { full_admins: class.admins, ..self }
     }
 
     pub fn edits_per_writer_s(&self, class: &TeamClass, weights: &Weights) -> f64 {
@@ -130,7 +140,11 @@ impl TeamPlan {
     }
 
     pub fn is_full(&self, group: usize, device: usize) -> bool {
-        self.groups[group].is_full && self.full_devices.binary_search(&device).is_ok()
+        self.is_timed(group, device) || group == 0 && device < self.full_admins
+    }
+
+    pub fn is_timed(&self, group: usize, device: usize) -> bool {
+        self.groups[group].is_full && self.timed_devices.binary_search(&device).is_ok()
     }
 }
 
@@ -189,6 +203,19 @@ pub fn is_chosen(nth: usize, share: f64) -> bool {
     ((nth + 1) as f64 * share).ceil() > (nth as f64 * share).ceil()
 }
 
+fn is_full(class: &TeamClass, number: usize, group: usize) -> bool {
+    is_chosen(quietness(class, number, group), class.full_share)
+}
+
+/// Counts groups of one size from the quiet end, so that full groups are not busier than their share.
+fn quietness(class: &TeamClass, number: usize, group: usize) -> usize {
+    // No full device keeps up with a whole team that writes as fast as it can.
+    if class.count == 1 || class.window.is_some() {
+        return class.groups - 1 - group;
+    }
+    (class.count - 1 - number) / (class.devices[1] - class.devices[0] + 1)
+}
+
 fn zipf(class: &TeamClass, rank: usize) -> f64 {
     ((rank + 1 + class.flat_top) as f64).powf(-class.skew)
 }
@@ -232,6 +259,27 @@ mod tests {
             let full = teams.iter().filter(|team| team.founders == size && team.is_full(0, 0));
             assert_eq!(full.count(), 3);
         }
+    }
+
+    #[test]
+    fn every_worker_gets_its_share_of_timed_teams() {
+        let mut workload = workload();
+        workload.teams[0].count = 9000;
+        for index in 0..30 {
+            let teams = teams(&workload, 1, Share { index, count: 30 });
+            assert_eq!((teams.len(), teams.iter().filter(|team| team.is_timed(0, 0)).count()), (300, 3));
+        }
+    }
+
+    #[test]
+    fn the_admins_of_a_burst_are_full_and_no_more_devices_are_timed() {
+        let text = "
+            teams = [{ name = 't', count = 1, devices = [50, 50], guests = 10, admins = 20, full_devices = 4 }]
+            phases = [{ name = 'a', seconds = 9, events = [{ at_s = 1, do = 'burst', teams = 't', each = 10 }] }]";
+        let workload = Workload::parse(text, &Overrides::default()).unwrap();
+        let team = teams(&workload, 1, Share { index: 0, count: 1 }).remove(0);
+        assert!((0..60).filter(|device| team.is_full(0, *device)).eq((0..20).chain([39, 59])));
+        assert!((0..60).filter(|device| team.is_timed(0, *device)).eq([0, 19, 39, 59]));
     }
 
     #[test]

@@ -43,7 +43,7 @@ fn edit(history: &mut GroupHistory, author: usize, at: Micros, epoch: u32, viewe
 pub fn honest() -> GroupHistory {
     let mut seat = Seat::new(RelayId::ALL[0]);
     (seat.is_full, seat.is_writer, seat.is_member, seat.is_viewer) = (true, true, true, true);
-    (seat.arrivals, seat.board) = (Some(Vec::new()), Some(Hash::ZERO));
+    (seat.is_timed, seat.arrivals, seat.board) = (true, Some(Vec::new()), Some(Hash::ZERO));
     seat.synced(0);
     enter(&mut seat, 1, 0);
     let (kind, outcome) = (ChangeKind::Remove(CAROL), Outcome::Committed { epoch: 2 });

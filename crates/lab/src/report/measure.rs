@@ -41,7 +41,7 @@ impl<'a> Measurer<'a> {
         let group = Group::new(history.seats.iter().collect(), &history.changes);
         for (device, seat) in history.seats.iter().enumerate() {
             self.edits(&group, device, seat);
-            if seat.is_full {
+            if seat.is_timed {
                 self.views(teams, &group, device, seat);
                 self.cursors(&group, device, seat);
             }
@@ -66,7 +66,7 @@ impl<'a> Measurer<'a> {
         for edit in seat.sent.values().flatten().filter(|edit| edit.due != NEVER) {
             self.record(Wait::GeneratorLag, seat.region, edit.due, edit.made);
             self.count(Count::EditsSaved, edit.saved);
-            if seat.is_full && (edit.saved != NEVER || group.is_owed_saving(device, edit)) {
+            if seat.is_timed && (edit.saved != NEVER || group.is_owed_saving(device, edit)) {
                 // A removed author has its answer with the refusal, even if that is taken back later.
                 let refused = edit.refused.filter(|_| !group.is_owed_saving(device, edit));
                 let answered = refused.map_or(edit.saved, |at| edit.saved.min(at.get()));
@@ -156,7 +156,10 @@ impl<'a> Measurer<'a> {
         let mut epochs = BTreeSet::new();
         for change in &history.changes {
             let asker = &history.seats[change.asker];
-            if change.outcome != Outcome::Waiting || !asker.is_away {
+            // A device that hears nothing cannot learn an outcome, whatever the others do.
+            if asker.silenced.is_some_and(|silenced| silenced < change.ended) {
+                self.record(Wait::SilencedCommit, asker.region, change.asked, change.ended);
+            } else if change.outcome != Outcome::Waiting || !asker.is_away {
                 self.record(Wait::Commit, asker.region, change.asked, change.ended);
             }
             if let Outcome::Refused(_) = change.outcome {
@@ -395,6 +398,19 @@ mod tests {
         history.seats[1].stop_watching(49 * SECOND);
         history.seats[1].catch_ups.push(52 * SECOND..53 * SECOND);
         assert_eq!(measured(&history).total(Count::NeededBytes), 57 + RECORD_OVERHEAD_BYTES);
+    }
+
+    #[test]
+    fn only_a_change_that_was_waiting_when_its_asker_was_silenced_is_reported_apart() {
+        let counts = |silenced: usize, at: Micros| {
+            let mut history = honest();
+            history.seats[silenced].silenced = Some(at);
+            let tally = measured(&history);
+            [Wait::Commit, Wait::SilencedCommit].map(|wait| tally.latency(wait).summary()["count"].clone())
+        };
+        assert_eq!(counts(0, 20 * SECOND + 1), [0, 1]);
+        assert_eq!(counts(0, 22 * SECOND), [1, 0]);
+        assert_eq!(counts(1, 20 * SECOND + 1), [1, 0]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use crate::plan::Share;
 use crate::time::Micros;
 use crate::workload::{Region, Workload};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// Keeps a result small when everything goes wrong.
 const LISTED_VIOLATIONS: usize = 100;
 
@@ -74,6 +74,8 @@ pub enum Wait {
     CursorAge,
     CursorAgeExcess,
     Commit,
+    /// Of a change that was still waiting when the lab silenced its asker.
+    SilencedCommit,
     Join,
     FirstEdit,
     LookAround,
@@ -279,7 +281,7 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 21] = [
+    pub const ALL: [Wait; 22] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
@@ -295,6 +297,7 @@ impl Wait {
         Wait::CursorAge,
         Wait::CursorAgeExcess,
         Wait::Commit,
+        Wait::SilencedCommit,
         Wait::Join,
         Wait::FirstEdit,
         Wait::LookAround,

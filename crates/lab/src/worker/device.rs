@@ -28,6 +28,7 @@ pub struct Device {
 #[derive(Debug, Clone, Copy)]
 pub struct Opening {
     pub is_full: bool,
+    pub is_timed: bool,
     pub is_writer: bool,
     pub is_viewer: bool,
 }
@@ -106,10 +107,11 @@ impl Device {
         self.open(id, opening)
     }
 
-    fn note_opening(&self, id: BoardId, &Opening { is_full, is_writer, is_viewer }: &Opening) {
+    fn note_opening(&self, id: BoardId, &Opening { is_full, is_timed, is_writer, is_viewer }: &Opening) {
         self.recorder.with_seat(id, |seat| {
             // The SDK has no way to keep a document without following it.
             (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
+            seat.is_timed = is_timed;
             seat.arrivals = seat.arrivals.take().or(is_full.then(Vec::new));
         });
     }
@@ -165,6 +167,8 @@ impl Device {
     /// Silences the device for good, without a word to its relay.
     pub fn cut_off(&self) {
         self.recorder.access.is_cut.store(true, Relaxed);
+        let now = self.recorder.access.clock.now();
+        self.recorder.record().seats.values_mut().for_each(|seat| seat.silenced = Some(now));
         self.mark_away();
     }
 

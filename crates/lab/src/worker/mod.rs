@@ -34,8 +34,8 @@ use crate::report::tally::{Count, PeriodTally, Tally};
 use crate::time::{self, Micros, RunClock};
 use crate::workload::{Timeline, Workload};
 
-const SLOW_ENROLMENT: Duration = Duration::from_millis(2000);
-const SLOW_FOUNDING: Duration = Duration::from_millis(3500);
+const SLOW_ENROLMENT: Duration = Duration::from_millis(1500);
+const SLOW_FOUNDING: Duration = Duration::from_millis(2500);
 /// Keeps devices from waiting, connected, for the rest of their team.
 const TEAMS_IN_SET_UP: usize = 1024;
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);

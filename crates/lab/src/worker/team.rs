@@ -105,7 +105,8 @@ impl Team {
     pub fn opening(&self, group: usize, device: usize) -> Opening {
         let is_writer = device < self.plan.writers;
         let is_viewer = !is_writer || self.class().writers_watch;
-        Opening { is_full: self.plan.is_full(group, device), is_writer, is_viewer }
+        let (is_full, is_timed) = (self.plan.is_full(group, device), self.plan.is_timed(group, device));
+        Opening { is_full, is_timed, is_writer, is_viewer }
     }
 
     async fn set_up(run: Arc<Run>, plan: TeamPlan) -> Result<Team> {
@@ -132,8 +133,8 @@ impl Team {
         let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
         let seed = derive_seed(self.plan.seed, "link", device);
         let is_reader = (self.plan.writers..self.plan.founders).contains(&device);
-        let is_full = (0..self.plan.groups.len()).any(|group| self.plan.is_full(group, device));
-        let is_timed = self.class().edits_per_s > 0.0 && is_full;
+        let is_timed = self.class().edits_per_s > 0.0
+            && (0..self.plan.groups.len()).any(|group| self.plan.is_timed(group, device));
         let processors = if self.class().readers_yield && is_reader && !is_timed {
             Processors::Background
         } else if self.run.workload.has_burst(self.plan.class) {
@@ -209,7 +210,7 @@ impl Team {
             let Some(asker) = self.admins(group).find(|admin| !self.devices[*admin].is_cut_off()) else {
                 continue;
             };
-            let opening = Opening { is_full: true, is_writer: false, is_viewer: true };
+            let opening = Opening { is_full: true, is_timed: true, is_writer: false, is_viewer: true };
             self.devices[auditor].open(self.groups[group].id, opening)?;
             if self.class().one_group && audited.last() != Some(&group) {
                 continue;
