@@ -2,7 +2,7 @@
 //!
 //! No fixed number of steps at once suits both one worker on a laptop and a hundred on a cluster: too few
 //! leave long links idle, and too many only queue. Such a queue holds up every step, while a slow node holds up only
-//! those that pass through it. So the gate goes by its quickest steps.
+//! those that pass through it. So the gate goes by its quickest steps, and compares them with the best that it has seen.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -13,61 +13,63 @@ use super::lock;
 
 const FIRST_WIDTH: usize = 48;
 const WIDTHS: std::ops::RangeInclusive<usize> = 8..=1024;
-/// The width grows by a quarter with each round of quick steps.
-const QUICK_STEPS_PER_WIDENING: usize = 4;
-/// With fewer quick steps than this among the last 32, all are taken to queue.
-const FEWEST_QUICK_STEPS: u32 = 6;
+const STEPS_PER_ROUND: usize = 32;
+/// A round is judged by the step of this rank, from the quickest.
+const JUDGED_STEP: usize = 5;
+/// In a round, so that the width grows by a quarter or halves in the time of one step.
+const WIDENING: usize = STEPS_PER_ROUND / 4;
+const NARROWING: usize = STEPS_PER_ROUND / 2;
 
 pub struct Gate {
     slots: Semaphore,
     pace: Mutex<Pace>,
-    /// What a step takes in most regions when nothing queues, with some room.
-    slow_after: Duration,
 }
 
 struct Pace {
     width: usize,
-    quick_steps: usize,
-    /// A bit for each of the last steps, which is set if it was quick.
-    recent: u32,
+    /// Slots that are in use, and go when their steps end.
+    surplus: usize,
+    round: Vec<Duration>,
+    /// A round is slow if it takes longer than this, and than twice the best round.
+    slow_after: Duration,
+    best: Duration,
 }
 
 impl Gate {
+    /// `slow_after` is what a step takes in most regions when nothing queues, with some room.
     pub fn new(slow_after: Duration) -> Gate {
-        Gate { slots: Semaphore::new(FIRST_WIDTH), pace: Mutex::new(Pace::new()), slow_after }
+        Gate { slots: Semaphore::new(FIRST_WIDTH), pace: Mutex::new(Pace::new(slow_after)) }
     }
 
     pub async fn pass<T>(&self, step: impl Future<Output = T>) -> T {
         let slot = self.slots.acquire().await.expect("the gate is never closed");
         let began = Instant::now();
         let outcome = step.await;
-        match lock(&self.pace).note(began.elapsed() <= self.slow_after) {
-            ..0 => slot.forget(),
-            more => self.slots.add_permits(more as usize),
-        }
+        slot.forget();
+        self.slots.add_permits(lock(&self.pace).note(began.elapsed()));
         outcome
     }
 }
 
 impl Pace {
-    fn new() -> Pace {
-        Pace { width: FIRST_WIDTH, quick_steps: 0, recent: u32::MAX }
+    fn new(slow_after: Duration) -> Pace {
+        Pace { width: FIRST_WIDTH, surplus: 0, round: Vec::new(), slow_after, best: Duration::MAX }
     }
 
-    /// Returns by how much the width changes.
-    fn note(&mut self, is_quick: bool) -> isize {
-        self.recent = self.recent << 1 | u32::from(is_quick);
-        self.quick_steps += usize::from(is_quick);
-        let change = match (is_quick, self.recent.count_ones() >= FEWEST_QUICK_STEPS) {
-            (true, true) => self.quick_steps.is_multiple_of(QUICK_STEPS_PER_WIDENING).into(),
-            (false, false) => -1,
-            _ => 0,
-        };
-        let Some(width) = self.width.checked_add_signed(change).filter(|width| WIDTHS.contains(width)) else {
-            return 0;
-        };
-        self.width = width;
-        change
+    /// Returns how many steps may begin in place of the one that has ended.
+    fn note(&mut self, took: Duration) -> usize {
+        let before = self.width + self.surplus;
+        self.round.push(took);
+        if self.round.len() == STEPS_PER_ROUND {
+            let quick = *self.round.select_nth_unstable(JUDGED_STEP).1;
+            self.round.clear();
+            self.best = self.best.min(quick);
+            let is_slow = quick > self.slow_after.max(2 * self.best);
+            let width = if is_slow { self.width.saturating_sub(NARROWING) } else { self.width + WIDENING };
+            self.width = width.clamp(*WIDTHS.start(), *WIDTHS.end());
+        }
+        self.surplus = (before - 1).saturating_sub(self.width);
+        self.width.saturating_sub(before - 1)
     }
 }
 
@@ -78,21 +80,24 @@ mod tests {
 
     use super::*;
 
-    /// `quick_share` gives the chance of a quick step at a width.
-    fn width_after_many_steps(quick_share: impl Fn(usize) -> f64) -> usize {
-        let (mut pace, mut rng) = (Pace::new(), SmallRng::seed_from_u64(1));
-        (0..20_000).for_each(|_| _ = pace.note(rng.random_bool(quick_share(pace.width))));
-        pace.width
+    /// `seconds` gives a step's length from the steps under way and a draw between 0 and 1.
+    fn steps_at_once(seconds: impl Fn(f64, f64) -> f64) -> usize {
+        let (mut pace, mut rng) = (Pace::new(Duration::from_secs(2)), SmallRng::seed_from_u64(1));
+        (0..20_000).fold(FIRST_WIDTH, |steps, _| {
+            steps - 1 + pace.note(Duration::from_secs_f64(seconds(steps as f64, rng.random())))
+        })
     }
 
     #[test]
     fn steps_that_are_slow_at_any_width_do_not_narrow_the_gate() {
-        assert!(width_after_many_steps(|_| 0.4) > 1000);
+        assert!(steps_at_once(|_, draw| if draw < 0.6 { 20.0 } else { 1.0 }) > 1000);
+        assert!(steps_at_once(|_, draw| 5.0 + draw) > 1000);
     }
 
     #[test]
     fn a_queue_that_holds_up_every_step_does() {
-        assert!((50..=210).contains(&width_after_many_steps(|width| f64::from(width < 200))));
-        assert_eq!(width_after_many_steps(|_| 0.0), 8);
+        let with_steps_per_s = |most: f64| steps_at_once(|steps, _| (steps / most).max(1.0));
+        assert!((170..230).contains(&with_steps_per_s(100.0)));
+        assert!((70..120).contains(&with_steps_per_s(5.0)));
     }
 }
