@@ -234,7 +234,7 @@ impl Driver {
 
     fn read_trunks(&mut self, now: Instant) {
         let mut charters = Vec::new();
-        self.parts.trunks.receive(now, |arrival| match arrival {
+        self.parts.trunks.receive(|arrival| match arrival {
             Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Order(call, order) => self.parts.orders.take(call, order),

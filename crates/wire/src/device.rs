@@ -379,6 +379,11 @@ pub enum ToDevice {
     Unchanged(Vec<StateDigest>),
     /// Overtakes a large `Run` of this board, which waits for room on the line.
     Queued(BoardId),
+    /// The node is slow, and other relays have time. It goes on serving the session, but the device should move, and
+    /// leave this node alone for so long.
+    Elsewhere {
+        for_ms: u32,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

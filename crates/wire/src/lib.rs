@@ -51,6 +51,7 @@ pub mod tally;
 pub mod tenure;
 pub mod time;
 mod topic;
+pub mod turning_away;
 
 pub use blob_id::BlobId;
 pub use board_id::{BoardId, BoardKey};

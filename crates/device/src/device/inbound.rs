@@ -331,6 +331,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Charter(_)
             | ToDevice::Map(_)
             | ToDevice::Congested
+            | ToDevice::Elsewhere { .. }
             | ToDevice::Goodbye(_)
             | ToDevice::Part(_)
             | ToDevice::Pong { .. }

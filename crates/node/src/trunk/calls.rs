@@ -153,8 +153,8 @@ impl Call {
                 _ = self.poll.poll(&mut events, Some(due.saturating_duration_since(Instant::now())));
                 self.socket.is_readable = true;
             }
-            let now = Instant::now();
-            for (meta, packet) in self.socket.receive(&mut self.inbox) {
+            let now = self.socket.receive(&mut self.inbox);
+            for (meta, packet) in self.inbox.packets() {
                 if let Some(DatagramEvent::ConnectionEvent(_, event)) =
                     self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, &mut Vec::new())
                 {
@@ -208,7 +208,7 @@ mod tests {
             while !caller.is_finished() {
                 let answered = calls.len();
                 trunks.set_readable();
-                trunks.receive(Instant::now(), |arrival| match arrival {
+                trunks.receive(|arrival| match arrival {
                     Arrival::Order(call, _) => calls.push((call, true)),
                     Arrival::Question(call, _) => calls.push((call, false)),
                     _ => {}

@@ -108,17 +108,25 @@ impl Trunks {
         self.socket.is_readable = true;
     }
 
-    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
+    /// Returns when the first of the packets reached this machine.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Arrival<'_>)) -> Option<Instant> {
         self.turn_began = Instant::now();
+        let mut first_arrival = None;
         // Each read is passed on before the next, so frames keep roughly the order in which they came, and
         // are handled while the processor's cache still has them.
         loop {
-            self.read_packets(now);
+            let now = self.read_packets();
+            first_arrival = first_arrival.or(self.inbox.first_arrival());
             self.poll_links(now, &mut deliver);
             if !self.socket.is_readable || self.turn_began.elapsed() > LONGEST_READING {
-                break;
+                return first_arrival;
             }
         }
+    }
+
+    /// If packets are left in the socket, a time before which all have been read.
+    pub fn unread_since(&self) -> Option<Instant> {
+        self.inbox.first_arrival().filter(|_| self.socket.is_readable)
     }
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {
@@ -248,10 +256,12 @@ impl Trunks {
         trunks
     }
 
-    fn read_packets(&mut self, now: Instant) {
+    /// Returns the time of the read.
+    fn read_packets(&mut self) -> Instant {
         let mut callers = Vec::new();
         let mut reply = Vec::new();
-        for (meta, packet) in self.socket.receive(&mut self.inbox) {
+        let now = self.socket.receive(&mut self.inbox);
+        for (meta, packet) in self.inbox.packets() {
             reply.clear();
             match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, &mut reply) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -265,6 +275,7 @@ impl Trunks {
             }
         }
         callers.into_iter().for_each(|incoming| self.answer(now, incoming));
+        now
     }
 
     fn answer(&mut self, now: Instant, incoming: Incoming) {

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::time::{Instant, SystemTime};
 
 use bytes::BytesMut;
 use mio::net::UdpSocket;
@@ -23,15 +24,33 @@ pub struct Socket {
     outgoing: Vec<u8>,
 }
 
-/// Room for one read.
+/// The last read.
 pub struct Inbox {
     buffer: Vec<u8>,
     metas: [RecvMeta; BATCH_SIZE],
+    count: usize,
+    first_arrival: Option<Instant>,
 }
 
 impl Inbox {
     pub fn new() -> Inbox {
-        Inbox { buffer: vec![0; BATCH_SIZE * MESSAGE_BYTES], metas: [RecvMeta::default(); BATCH_SIZE] }
+        let (buffer, metas) = (vec![0; BATCH_SIZE * MESSAGE_BYTES], [RecvMeta::default(); BATCH_SIZE]);
+        Inbox { buffer, metas, count: 0, first_arrival: None }
+    }
+
+    pub fn packets(&self) -> impl Iterator<Item = (RecvMeta, BytesMut)> {
+        self.metas[..self.count].iter().zip(self.buffer.chunks(MESSAGE_BYTES)).flat_map(|(meta, message)| {
+            let mut packets = BytesMut::from(&message[..meta.len]);
+            std::iter::from_fn(move || {
+                let bytes = meta.stride.max(1).min(packets.len());
+                (bytes > 0).then(|| (*meta, packets.split_to(bytes)))
+            })
+        })
+    }
+
+    /// When the kernel got the first of the packets. Only Linux says.
+    pub fn first_arrival(&self) -> Option<Instant> {
+        self.first_arrival
     }
 }
 
@@ -57,23 +76,18 @@ impl Socket {
         self.state.may_fragment()
     }
 
-    /// The packets of one read.
-    pub fn receive<'a>(
-        &mut self,
-        inbox: &'a mut Inbox,
-    ) -> impl Iterator<Item = (RecvMeta, BytesMut)> + use<'a> {
-        let count = if self.is_readable { self.read(inbox) } else { 0 };
-        inbox.metas[..count].iter().zip(inbox.buffer.chunks(MESSAGE_BYTES)).flat_map(|(meta, message)| {
-            let mut packets = BytesMut::from(&message[..meta.len]);
-            std::iter::from_fn(move || {
-                let bytes = meta.stride.max(1).min(packets.len());
-                (bytes > 0).then(|| (*meta, packets.split_to(bytes)))
-            })
-        })
+    /// Makes one read, and returns the time just after it. QUIC would take an earlier one for a shorter round trip.
+    pub fn receive(&mut self, inbox: &mut Inbox) -> Instant {
+        inbox.count = if self.is_readable { self.read(inbox) } else { 0 };
+        let stamp = inbox.metas[..inbox.count].first().and_then(|meta| meta.timestamp);
+        let age = stamp.map(|stamp| (SystemTime::UNIX_EPOCH + stamp).elapsed().unwrap_or_default());
+        let now = Instant::now();
+        inbox.first_arrival = age.and_then(|age| now.checked_sub(age));
+        now
     }
 
     /// Sends all that the connection has ready.
-    pub fn send_all(&mut self, now: std::time::Instant, connection: &mut Connection) {
+    pub fn send_all(&mut self, now: Instant, connection: &mut Connection) {
         let fit = (MESSAGE_BYTES - HEADER_ALLOWANCE_BYTES) / usize::from(connection.current_mtu());
         let packets = fit.clamp(1, self.state.max_gso_segments());
         while let Some(transmit) = connection.poll_transmit(now, packets, &mut self.outgoing) {

@@ -94,7 +94,7 @@ impl End {
         {
             self.trunks.set_readable();
         }
-        self.trunks.receive(Instant::now(), deliver);
+        self.trunks.receive(deliver);
     }
 }
 
