@@ -22,6 +22,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WARM_UP: Duration = Duration::from_secs(5);
 const DRAIN: Duration = Duration::from_secs(2);
+const SESSIONS: Duration = Duration::from_secs(4);
+const SESSION_FRAME_BYTES: usize = 16 << 10;
 const TURN: Duration = Duration::from_millis(1);
 const BULK_FRAME_BYTES: usize = 256 << 10;
 
@@ -47,6 +49,9 @@ struct Load {
     /// Repair traffic offered beside the live frames.
     #[arg(long, default_value_t = 0.0)]
     bulk_mbit_s: f64,
+    /// Devices' traffic offered beside them, for the first four seconds that are measured.
+    #[arg(long, default_value_t = 0.0)]
+    sessions_mbit_s: f64,
     #[arg(long, default_value_t = 20)]
     seconds: u32,
     /// Cargo passes this.
@@ -82,7 +87,7 @@ fn play(load: &Load, mut end: End, peer: NodeId, start: Instant, one_way: Durati
     let length = WARM_UP + Duration::from_secs(load.seconds.into());
     let due = |number: u32| Duration::from_secs(number.into()) / load.frames_per_s;
     let bulk = Bytes::from(vec![0; BULK_FRAME_BYTES]);
-    let (mut sent, mut bulk_sent, mut bulk_received) = (0, 0, 0);
+    let (mut sent, mut bulk_sent, mut bulk_received, mut sessions_sent) = (0, 0, 0, 0);
     let (mut excess_us, mut seen) = (Histogram::<u64>::new(3).unwrap(), HashSet::new());
     while start.elapsed() < length + DRAIN {
         let now = Instant::now();
@@ -96,6 +101,11 @@ fn play(load: &Load, mut end: End, peer: NodeId, start: Instant, one_way: Durati
         while (bulk_sent as f64) < elapsed.as_secs_f64() * load.bulk_mbit_s * 1e6 / 8.0 {
             end.trunks.send(now, peer, Lane::Bulk, bulk.clone());
             bulk_sent += bulk.len();
+        }
+        let sessions_s = elapsed.saturating_sub(WARM_UP).min(SESSIONS).as_secs_f64();
+        while (sessions_sent as f64) < sessions_s * load.sessions_mbit_s * 1e6 / 8.0 {
+            end.trunks.send(now, peer, Lane::Sessions, bulk.slice(..SESSION_FRAME_BYTES));
+            sessions_sent += SESSION_FRAME_BYTES;
         }
         let longest = if elapsed < length { due(sent).saturating_sub(start.elapsed()) } else { TURN };
         end.turn(longest, |arrival| match arrival {

@@ -111,6 +111,21 @@ fn the_largest_frame_passes_and_control_overtakes_bulk() {
 }
 
 #[test]
+fn control_overtakes_session_frames_that_have_begun_to_leave() {
+    const FRAMES: u32 = 24;
+    let wan = Wan::new(Conditions { bytes_per_s: 20e6, ..Conditions::clean(ROUND_TRIP) });
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(0, 0);
+    (1..=FRAMES).for_each(|number| pair.send(0, Lane::Sessions, number, 1 << 20));
+    pair.ends[0].trunks.flush(Instant::now());
+    pair.run_until(|pair| pair.ends[0].trunks.report()[0].sent_bytes > 100_000);
+    pair.send(0, Lane::Control, 1, 100);
+    pair.run_until(|pair| pair.arrived[1].contains(&(Lane::Control, 1, 100)));
+    let ahead = pair.arrived[1].iter().filter(|(lane, ..)| *lane == Lane::Sessions).count();
+    assert!(ahead < FRAMES as usize / 2, "{ahead} session frames came first");
+}
+
+#[test]
 fn a_long_turn_sends_all_that_gathered_during_it() {
     let wan = Wan::new(Conditions::clean(ROUND_TRIP));
     let mut pair = Pair::new([wan.config(0), wan.config(1)]);

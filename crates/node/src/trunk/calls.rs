@@ -51,8 +51,9 @@ struct Call {
 impl Trunks {
     /// Does nothing if the caller has hung up.
     pub fn answer_call(&mut self, call: CallId, answer: Bytes) {
-        if let Some(link) = self.links.values_mut().find(|link| link.call == Some(call)) {
-            link.say(&LinkMessage::Answer(answer));
+        let found = self.links.iter().find(|(_, link)| link.call == Some(call)).map(|(handle, _)| handle);
+        if let Some(handle) = found {
+            self.link(handle).say(&LinkMessage::Answer(answer));
         }
     }
 

@@ -18,8 +18,8 @@ use quinn_proto::{Connection, RttEstimator};
 
 use super::burst::Burst;
 use super::timers::{
-    BACKLOG_MEMORY, CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OTHERS_QUEUE, OVERLOAD_MEMORY,
-    STANDING_QUEUE, WARY,
+    BACKLOG_MEMORY, BURST_MEMORY, CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OTHERS_QUEUE,
+    OVERLOAD_MEMORY, ROUTE_MEMORY, STANDING_QUEUE, WARY,
 };
 
 /// Assumed of a path until it shows otherwise.
@@ -61,6 +61,8 @@ pub struct Path {
     pub is_overloaded: bool,
     /// It has proved narrow, and has only lately stopped losing packets or queueing them.
     pub is_full: bool,
+    /// It has lost heavily after a large burst.
+    pub drops_bursts: bool,
     /// On a narrow path, how much more of the live lane the window holds.
     pub room: Option<usize>,
 }
@@ -72,6 +74,7 @@ impl Path {
             window: limits.window as u64,
             is_overloaded: now < limits.overloaded_until,
             is_full: limits.is_full(now),
+            drops_bursts: now < limits.spaced_until,
             room: limits.room(),
         };
         Limits::of(connection).map(path).unwrap_or_default()
@@ -105,11 +108,14 @@ struct Limits {
     /// Until then loss may make the path narrow.
     backlogged_until: Instant,
     overloaded_until: Instant,
+    spaced_until: Instant,
     path: f64,
     /// The round trip with no queue. `None` before the first round.
     base: Option<Duration>,
     /// The same, but never raised for others' queues, which is what a shared line that is full has.
     least_rtt: Duration,
+    /// Since when the path has had room, and its least round trip in that time.
+    calm: (Instant, Duration),
     best_rate: f64,
     /// Packets sent before the last cut say nothing about the limits after it.
     cut_at: Instant,
@@ -142,8 +148,8 @@ struct Losses {
 }
 
 impl ControllerFactory for Factory {
-    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Limits::new(now))
+    fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
+        Box::new(Limits { packet_bytes, ..Limits::new(now) })
     }
 }
 
@@ -176,9 +182,11 @@ impl Limits {
             filled_at: now,
             backlogged_until: now,
             overloaded_until: now,
+            spaced_until: now,
             path: LOCAL_PATH_BYTES,
             base: None,
             least_rtt: Duration::MAX,
+            calm: (now, Duration::MAX),
             best_rate: 0.0,
             cut_at: now,
             cautious_until: 0.0,
@@ -248,6 +256,11 @@ impl Limits {
         let may_be_full = now < self.backlogged_until;
         let keeps_losing = self.take_keeps_losing(has_queue) && (may_be_full || self.is_narrow());
         let is_lossy = keeps_losing || round.is_lossy(self.packet_bytes);
+        if is_lossy && self.blames_bursts(now, round.start.checked_sub(base.saturating_mul(2))) {
+            (self.cut_at, self.losses) = (now, Losses::default());
+            return;
+        }
+        self.follow_route(now, round.least_rtt, is_lossy || has_bulk || self.is_narrow());
         if is_lossy {
             // One spell of loss may have been an outage.
             let was_just_cut = now < self.wary_until && self.window < 2.0 * NARROW_WINDOW_BYTES;
@@ -297,6 +310,27 @@ impl Limits {
         tracing::trace!(self.window, self.path, ?queue, round.delivered, round.lost, "round");
     }
 
+    /// The first heavy loss after a large burst only spaces the bursts. If the path is full, the next round shows it.
+    fn blames_bursts(&mut self, now: Instant, sent_from: Option<Instant>) -> bool {
+        let was_spaced = now < self.spaced_until;
+        let had_burst = self.burst.unsafe_at.is_some() && self.burst.unsafe_at >= sent_from;
+        if was_spaced || had_burst {
+            self.spaced_until = now + BURST_MEMORY;
+        }
+        had_burst && !was_spaced
+    }
+
+    /// Lets the least round trips rise, or a route that has grown longer would pass for a queue for good.
+    fn follow_route(&mut self, now: Instant, rtt: Duration, may_be_queue: bool) {
+        let (since, least) = (self.calm.0, self.calm.1.min(rtt));
+        self.calm = (since, least);
+        if may_be_queue {
+            self.calm = (now, Duration::MAX);
+        } else if now >= since + ROUTE_MEMORY && least < Duration::MAX {
+            (self.base, self.least_rtt, self.calm) = (Some(least), least, (now, Duration::MAX));
+        }
+    }
+
     fn cut_path(&mut self, now: Instant, base: Duration, rtt: Duration) {
         // The rate may be low only because little was sent, so no cut takes more than half.
         let fitting = self.best_rate * base.as_secs_f64();
@@ -326,7 +360,7 @@ impl Limits {
 
 impl Controller for Limits {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
-        self.burst.note_sent(now, bytes, self.window.max(NARROW_WINDOW_BYTES));
+        self.burst.note_sent(now, bytes, self.window.max(NARROW_WINDOW_BYTES), self.packet_bytes);
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
@@ -411,6 +445,28 @@ mod tests {
             play(&mut limits, &mut now, |step| 15 + step / 50, 0);
             assert!(limits.path >= path);
         }
+    }
+
+    #[test]
+    fn a_route_that_has_grown_longer_stops_passing_for_a_queue() {
+        let (mut limits, mut now) = settled();
+        play(&mut limits, &mut now, |_| 80, 0);
+        assert!(now < limits.overloaded_until);
+        (0..2).for_each(|_| play(&mut limits, &mut now, |_| 80, 0));
+        assert!(now > limits.overloaded_until);
+    }
+
+    #[test]
+    fn loss_after_a_large_burst_first_spaces_bursts_and_only_then_cuts_the_window() {
+        let (mut limits, mut now) = settled();
+        let window = limits.window;
+        limits.on_mtu_update(1_400);
+        limits.on_sent(now, 300 * 1_400, 0);
+        limits.on_congestion_event(now, now, false, 170 * 1_400);
+        limits.end_round(now);
+        assert!(now < limits.spaced_until && limits.window == window);
+        play(&mut limits, &mut now, |_| 0, 10_000);
+        assert_eq!(limits.window, NARROW_WINDOW_BYTES);
     }
 
     #[test]

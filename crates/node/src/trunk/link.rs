@@ -15,6 +15,7 @@ use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, Release, decode, encode, framed};
 
 use super::CallId;
+use super::burst::Spacing;
 use super::congestion::{NARROW_WINDOW_BYTES, Path};
 use super::live::Live;
 use super::ration::BulkRation;
@@ -86,8 +87,7 @@ pub struct Link {
     /// Set once the peer is retired. Nothing more is heard from it.
     farewell_ends: Option<Instant>,
     deadline: Option<Instant>,
-    has_input: bool,
-    has_output: bool,
+    spacing: Spacing,
     pub is_full: bool,
 }
 
@@ -115,8 +115,7 @@ impl Link {
             last_used: now,
             farewell_ends: None,
             deadline: None,
-            has_input: true,
-            has_output: true,
+            spacing: Spacing::new(now),
             is_full: false,
         }
     }
@@ -161,7 +160,6 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes, is_awaited: bool) {
-        self.has_output = true;
         self.last_used = now;
         if !self.live.push(lane, &frame, is_awaited) {
             self.push(now, Channel::Lane(lane), frame);
@@ -179,7 +177,6 @@ impl Link {
     /// The peer logs a reason that is not empty.
     pub fn close(&mut self, now: Instant, reason: &'static str) {
         self.connection.close(now, 0u32.into(), Bytes::from_static(reason.as_bytes()));
-        self.has_output = true;
     }
 
     /// Whether a frame's worth of session traffic waits behind a full stream.
@@ -197,15 +194,9 @@ impl Link {
 
     pub fn handle_event(&mut self, event: ConnectionEvent) {
         self.connection.handle_event(event);
-        self.has_input = true;
     }
 
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint, deliver: &mut impl FnMut(Heard<'_>)) {
-        let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
-        if !std::mem::take(&mut self.has_input) && !is_due {
-            return;
-        }
-        self.has_output = true;
         self.connection.handle_timeout(now);
         while let Some(event) = self.connection.poll_endpoint_events() {
             if let Some(event) = endpoint.handle_event(self.handle, event) {
@@ -225,9 +216,6 @@ impl Link {
     }
 
     pub fn flush(&mut self, now: Instant, socket: &mut Socket) {
-        if !std::mem::take(&mut self.has_output) {
-            return;
-        }
         let path = Path::of(now, &self.connection);
         self.is_full = path.is_full;
         self.dropped_frames += self.live.flush(now, &mut self.connection, path, &mut self.writer);
@@ -238,11 +226,12 @@ impl Link {
         {
             self.close(now, reason);
         }
-        socket.send_all(now, &mut self.connection);
+        let allowed = if path.drops_bursts { self.spacing.allowance(now) } else { usize::MAX };
+        let held = self.spacing.note_sent(socket.send_ready(now, &mut self.connection, allowed), allowed);
         let has_backlog = self.writer.held_bytes(Channel::Lane(Lane::Live)) as f64 > NARROW_WINDOW_BYTES;
         self.ration.note_flushed(self.writer.has_unwritten_bulk(), has_backlog, &self.connection);
         let bulk = self.writer.has_unwritten_bulk().then(|| self.ration.deadline(now));
-        let deadlines = [self.connection.poll_timeout(), self.live.deadline(&self.connection), bulk];
+        let deadlines = [self.connection.poll_timeout(), self.live.deadline(&self.connection), bulk, held];
         self.deadline = deadlines.into_iter().flatten().min();
     }
 
@@ -264,7 +253,6 @@ impl Link {
     }
 
     fn push(&mut self, now: Instant, channel: Channel, frame: Bytes) {
-        self.has_output = true;
         if !self.writer.push(channel, frame) {
             self.dropped_frames += 1;
             // Ordered frames may be lost only with their connection.

@@ -8,6 +8,7 @@ mod calls;
 mod congestion;
 mod dial;
 mod link;
+mod links;
 mod live;
 mod parity;
 mod ration;
@@ -38,6 +39,7 @@ use crate::report::TrunkReport;
 pub use calls::{CallId, Caller, NewerKey};
 use dial::Dial;
 use link::{Heard, Link, LinkMessage, STOPPING};
+use links::Links;
 use socket::{Inbox, Socket};
 use turn_length::TurnLength;
 
@@ -77,7 +79,7 @@ pub struct Trunks {
     inbox: Inbox,
     turn_began: Instant,
     turn_length: TurnLength,
-    links: BTreeMap<usize, Link>,
+    links: Links,
     /// The link that carries each peer's frames.
     chosen: HashMap<NodeId, usize>,
     dials: BTreeMap<NodeId, Dial>,
@@ -96,7 +98,7 @@ impl Trunks {
             turn_began: Instant::now(),
             turn_length: TurnLength::default(),
             config,
-            links: BTreeMap::new(),
+            links: Links::default(),
             chosen: HashMap::new(),
             dials: BTreeMap::new(),
             attempts: HashMap::new(),
@@ -131,7 +133,9 @@ impl Trunks {
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {
         let mut messages = Vec::new();
-        for (handle, link) in &mut self.links {
+        let due = self.links.take_due(now);
+        for handle in &due {
+            let link = self.links.get_mut(*handle).expect("only links are due");
             link.poll(now, &mut self.endpoint, &mut |heard| match heard {
                 Heard::Frame(from, lane, frame) => deliver(Arrival::Frame(from, lane, frame)),
                 Heard::Message(LinkMessage::Charter(charter)) => deliver(Arrival::Charter(charter)),
@@ -149,7 +153,7 @@ impl Trunks {
                 None => self.greet(handle),
             }
         }
-        self.forget_closed_links();
+        due.into_iter().for_each(|handle| self.forget_if_closed(handle));
     }
 
     /// Queues a frame, and dials if need be. Drops it if the peer stays out of reach or the lane is full.
@@ -162,7 +166,7 @@ impl Trunks {
         match self
             .chosen
             .get(&to)
-            .and_then(|handle| self.links.get_mut(handle))
+            .and_then(|handle| self.links.get_mut(*handle))
             .filter(|link| !link.is_over())
         {
             Some(link) => link.send(now, lane, frame, is_awaited),
@@ -198,27 +202,29 @@ impl Trunks {
     pub fn flush(&mut self, now: Instant) {
         self.dial(now);
         self.turn_length.note(now, self.turn_began.elapsed());
-        for link in self.links.values_mut() {
+        let mut closed = Vec::new();
+        self.links.flush(|handle, link| {
             link.set_own_turn(now, self.turn_length.ms);
             link.flush(now, &mut self.socket);
-        }
+            closed.extend(link.is_over().then_some(handle));
+        });
+        closed.into_iter().for_each(|handle| self.forget_if_closed(handle));
     }
 
     /// Peers that take [`Lane::Sessions`] more slowly than it is sent. If that lane fills, the link ends.
     pub fn backed_up(&self) -> Vec<NodeId> {
-        self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
+        self.links.strained().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
     }
 
     /// Peers to which the path is full. What was sent to them is on its way, however late it is.
     pub fn full(&self) -> Vec<NodeId> {
-        self.links.values().filter(|link| link.is_full).filter_map(Link::peer).collect()
+        self.links.strained().filter(|link| link.is_full).filter_map(Link::peer).collect()
     }
 
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
-        let links = self.links.values().filter_map(Link::deadline);
         let unread = self.socket.is_readable.then(Instant::now);
-        links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
+        self.dials.values().map(Dial::deadline).chain(self.links.deadline()).chain(unread).min()
     }
 
     /// Takes a verified charter: ends links to retired keys and outdated releases, and offers it on the rest.
@@ -226,7 +232,8 @@ impl Trunks {
         self.config.charter = charter;
         self.endpoint.set_server_config(Some(settings::server(&self.config)));
         let federation = &self.config.charter.federation;
-        for link in self.links.values_mut() {
+        for handle in self.links.handles() {
+            let link = self.links.get_mut(handle).expect("it was just listed");
             let Some(peer) = link.peer() else { continue };
             if link.key() == Some(federation.operator(peer.relay).current_key())
                 && !link.lacks_features_of(&self.config.charter)
@@ -240,7 +247,8 @@ impl Trunks {
 
     /// Tells every peer at once, so that none waits for a timeout. One that starts over is back before they could move.
     pub fn close(&mut self, now: Instant, stays_away: bool) {
-        for link in self.links.values_mut() {
+        for handle in self.links.handles() {
+            let link = self.links.get_mut(handle).expect("it was just listed");
             link.flush(now, &mut self.socket);
             link.close(now, if stays_away { STOPPING } else { "starting over" });
             link.flush(now, &mut self.socket);
@@ -249,7 +257,7 @@ impl Trunks {
 
     pub fn report(&self) -> Vec<TrunkReport> {
         let federation = &self.config.charter.federation;
-        let links = self.chosen.iter().filter_map(|(peer, handle)| Some((*peer, self.links.get(handle)?)));
+        let links = self.chosen.iter().filter_map(|(peer, handle)| Some((*peer, self.links.get(*handle)?)));
         let mut trunks: Vec<_> =
             links.map(|(peer, link)| link.report(peer, node_name(federation, peer))).collect();
         trunks.sort_by_key(|trunk| trunk.node);
@@ -265,9 +273,7 @@ impl Trunks {
             reply.clear();
             match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, &mut reply) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                    if let Some(link) = self.links.get_mut(&handle.0) {
-                        link.handle_event(event);
-                    }
+                    self.links.handle_event(handle.0, event)
                 }
                 Some(DatagramEvent::NewConnection(incoming)) => callers.push(incoming),
                 Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit, &reply),
@@ -355,7 +361,7 @@ impl Trunks {
                 if from == own_id || !link.identify(from, *key) {
                     return link.close(now, "you are not the node that I expected");
                 }
-                let peers = self.links.values().filter_map(Link::peer);
+                let peers = self.links.iter().filter_map(|(_, link)| link.peer());
                 if peers.filter(|peer| peer.relay == from.relay).count() > LINKS_PER_RELAY {
                     return self.link(handle).close(now, "your relay has too many links");
                 }
@@ -398,20 +404,19 @@ impl Trunks {
         }
     }
 
-    fn forget_closed_links(&mut self) {
-        self.chosen.retain(|peer, handle| {
-            let is_open = !self.links[handle].is_over();
-            if !is_open {
-                tracing::info!(peer = node_name(&self.config.charter.federation, *peer), "trunk is down");
-                self.attempts.remove(peer);
-            }
-            is_open
-        });
-        self.links.retain(|_, link| !link.is_drained());
+    fn forget_if_closed(&mut self, handle: usize) {
+        let Some(link) = self.links.get(handle).filter(|link| link.is_over()) else { return };
+        if let Some((peer, _)) = self.chosen.extract_if(|_, chosen| *chosen == handle).next() {
+            tracing::info!(peer = node_name(&self.config.charter.federation, peer), "trunk is down");
+            self.attempts.remove(&peer);
+        }
+        if link.is_drained() {
+            self.links.remove(handle);
+        }
     }
 
     fn link(&mut self, handle: usize) -> &mut Link {
-        self.links.get_mut(&handle).expect("a link is forgotten only at the end of `receive`")
+        self.links.get_mut(handle).expect("a link is forgotten only after its messages")
     }
 }
 

@@ -31,6 +31,8 @@ pub fn endpoint(config: &TrunkConfig) -> Arc<EndpointConfig> {
     let reset_key = aws_lc_rs::hmac::Key::new(aws_lc_rs::hmac::HMAC_SHA256, &derive("tessellate resets"));
     let mut endpoint = EndpointConfig::new(Arc::new(reset_key));
     endpoint.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));
+    // A reset is smaller than what it answers, and each peer needs one.
+    endpoint.min_reset_interval(Duration::ZERO);
     let largest = config.max_packet_bytes.clamp(MIN_PACKET_BYTES, 65_527);
     endpoint.max_udp_payload_size(largest).expect("within QUIC's range");
     Arc::new(endpoint)
@@ -82,7 +84,8 @@ fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .receive_window(CONNECTION_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
-        .send_fairness(false)
+        // Otherwise a stream that has begun keeps the connection until it is empty, whatever the priorities.
+        .send_fairness(true)
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
         .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
         // Only time declares a packet lost. Jitter reorders packets, and that would pass for heavy loss.

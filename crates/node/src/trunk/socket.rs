@@ -86,14 +86,20 @@ impl Socket {
         now
     }
 
-    /// Sends all that the connection has ready.
-    pub fn send_all(&mut self, now: Instant, connection: &mut Connection) {
+    /// Sends what the connection has ready, up to `most` packets, and says how many that was.
+    pub fn send_ready(&mut self, now: Instant, connection: &mut Connection, most: usize) -> usize {
         let fit = (MESSAGE_BYTES - HEADER_ALLOWANCE_BYTES) / usize::from(connection.current_mtu());
         let packets = fit.clamp(1, self.state.max_gso_segments());
-        while let Some(transmit) = connection.poll_transmit(now, packets, &mut self.outgoing) {
+        let mut sent = 0;
+        while sent < most
+            && let Some(transmit) =
+                connection.poll_transmit(now, packets.min(most - sent), &mut self.outgoing)
+        {
+            sent += transmit.segment_size.map_or(1, |bytes| transmit.size.div_ceil(bytes));
             self.send(&transmit, &self.outgoing);
             self.outgoing.clear();
         }
+        sent
     }
 
     /// A packet that the kernel refuses is lost, and QUIC treats it as such.

@@ -71,6 +71,12 @@ impl Channel {
         matches!(self, Channel::Link | Channel::Lane(Lane::Sessions))
     }
 
+    /// Within a channel the older stream goes first. Streams of one priority would take turns, and all end late.
+    fn priority(self, stream: StreamId) -> i32 {
+        const PLACES: u64 = 1 << 28;
+        -((self.index() as u64 * PLACES + stream.index() % PLACES) as i32)
+    }
+
     fn index(self) -> usize {
         Self::ALL.iter().position(|channel| *channel == self).expect("every channel is listed")
     }
@@ -124,7 +130,7 @@ impl Writer {
                 && let Some(id) = queue.prepare(channel, connection)
             {
                 let mut stream = connection.send_stream(id);
-                stream.set_priority(-(channel.index() as i32)).map_err(|_| STOPPED)?;
+                stream.set_priority(channel.priority(id)).map_err(|_| STOPPED)?;
                 let count = split_at_byte(&mut queue.chunks, allowed);
                 let written = match stream.write_chunks(&mut queue.chunks[..count]) {
                     Ok(written) => written,

@@ -13,7 +13,7 @@ pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// QUIC pings on a silent link.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// A link that has carried no frame is closed, as is one left over from a failover.
-pub const UNUSED: Duration = Duration::from_secs(120);
+pub const UNUSED: Duration = Duration::from_secs(30);
 /// A turn stops reading, so that a flood of packets cannot keep the node from answering any.
 pub const LONGEST_READING: Duration = Duration::from_millis(80);
 /// After a peer's last bulk: it is no longer told how long this node's turns are.
@@ -24,6 +24,12 @@ pub const TURN_MEMORY: Duration = Duration::from_millis(200);
 pub const STEP: Duration = Duration::from_millis(2);
 /// A silent link stops saving up for a burst.
 pub const LONGEST_SAVING: Duration = Duration::from_millis(50);
+/// The next burst may leave, on a path that drops large ones.
+pub const BURST_SPACING: Duration = Duration::from_millis(4);
+/// After the last heavy loss: a path gets large bursts again.
+pub const BURST_MEMORY: Duration = Duration::from_secs(300);
+/// A path has shown no heavy loss and had no bulk for this long: its least round trip in that time is its length.
+pub const ROUTE_MEMORY: Duration = Duration::from_secs(10);
 /// A block gets its parity, which a lost piece waits for. Longer blocks need less of it.
 pub const BLOCK_AGE: Duration = Duration::from_millis(12);
 /// Parcels that have come are reported.
