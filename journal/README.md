@@ -176,6 +176,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The figures of 0.6, beside 0.5](figures-of-0.6.md)
 - [A tenth of the peak on 0.6](a-tenth-of-the-peak-on-0.6.md)
 - [The whole peak on 0.6](the-whole-peak-on-0.6.md)
+- [Where the time goes: the whole peak on 0.7](the-whole-peak-on-0.7.md)
 - [What a turn each millisecond costs](a-turn-each-millisecond.md)
 
 ## The app and the package
