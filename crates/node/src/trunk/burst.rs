@@ -12,8 +12,8 @@ use super::timers::{BURST_SPACING, LONGEST_SAVING};
 
 /// quinn does not pace a window above 4 GiB.
 const UNPACED_WINDOW: u64 = 1 << 33;
-/// Two such bursts may mix in any order.
-const SAFE_PACKETS: usize = 64;
+/// A burst of this size may arrive in any order, and mix a little with the next.
+const SAFE_PACKETS: usize = 96;
 
 #[derive(Clone)]
 pub struct Burst {
@@ -58,27 +58,23 @@ impl Burst {
     }
 }
 
+/// After each burst, waits in proportion to its size.
 pub struct Spacing {
-    span_ends: Instant,
-    packets: usize,
+    free_at: Instant,
 }
 
 impl Spacing {
     pub fn new(now: Instant) -> Spacing {
-        Spacing { span_ends: now, packets: 0 }
+        Spacing { free_at: now }
     }
 
-    /// How many packets may leave now.
-    pub fn allowance(&mut self, now: Instant) -> usize {
-        if now >= self.span_ends {
-            (self.span_ends, self.packets) = (now + BURST_SPACING, 0);
+    /// Lets `send` have as many packets as may leave now. Returns when to go on, if that may have held some back.
+    pub fn send(&mut self, now: Instant, send: impl FnOnce(usize) -> usize) -> Option<Instant> {
+        if now < self.free_at {
+            return Some(self.free_at);
         }
-        SAFE_PACKETS.saturating_sub(self.packets)
-    }
-
-    /// When to send again, if the allowance may have held packets back.
-    pub fn note_sent(&mut self, packets: usize, allowed: usize) -> Option<Instant> {
-        self.packets += packets;
-        (packets == allowed).then_some(self.span_ends)
+        let packets = send(SAFE_PACKETS);
+        self.free_at = now + BURST_SPACING * packets as u32 / SAFE_PACKETS as u32;
+        (packets == SAFE_PACKETS).then_some(self.free_at)
     }
 }

@@ -37,6 +37,7 @@ const HEAVY_LOSS: f64 = 0.1;
 const RUINOUS_LOSS: f64 = 0.33;
 /// It must also be this many times the loss that tells in one round, since random losses come in runs.
 const RUINOUS_SPELLS: f64 = 4.0;
+const REORDER_ROOM: f64 = 1.2;
 const WARY_GROWTH: f64 = 0.05;
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
@@ -269,7 +270,12 @@ impl Limits {
                 true => round.delivered as f64 * self.least_rtt.div_duration_f64(length).min(1.0),
                 false => NARROW_WINDOW_BYTES,
             };
-            self.window = (self.window.min(2.0 * in_flight) / 2.0).max(least.min(NARROW_WINDOW_BYTES));
+            // A path that reorders loses a share at any rate, so the window goes on covering what gets through.
+            let is_reordering = now < self.spaced_until && !has_queue && !self.is_narrow();
+            let carried =
+                if is_reordering { REORDER_ROOM * self.best_rate * base.as_secs_f64() } else { 0.0 };
+            let least = least.min(NARROW_WINDOW_BYTES).max(carried.min(self.window));
+            self.window = (self.window.min(2.0 * in_flight) / 2.0).max(least);
             (self.filled_at, self.wary_until, self.losses) = (now, now + WARY, Losses::default());
         } else if self.is_full(now) {
             // Room that is not used has not been tried.
@@ -466,6 +472,8 @@ mod tests {
         limits.end_round(now);
         assert!(now < limits.spaced_until && limits.window == window);
         play(&mut limits, &mut now, |_| 0, 10_000);
+        assert!((200e3..300e3).contains(&limits.window), "200 KB get through in a round trip");
+        play(&mut limits, &mut now, |_| 100, 10_000);
         assert_eq!(limits.window, NARROW_WINDOW_BYTES);
     }
 

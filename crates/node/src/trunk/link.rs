@@ -226,8 +226,13 @@ impl Link {
         {
             self.close(now, reason);
         }
-        let allowed = if path.drops_bursts { self.spacing.allowance(now) } else { usize::MAX };
-        let held = self.spacing.note_sent(socket.send_ready(now, &mut self.connection, allowed), allowed);
+        let mut send = |most| socket.send_ready(now, &mut self.connection, most);
+        let held = if path.drops_bursts {
+            self.spacing.send(now, send)
+        } else {
+            send(usize::MAX);
+            None
+        };
         let has_backlog = self.writer.held_bytes(Channel::Lane(Lane::Live)) as f64 > NARROW_WINDOW_BYTES;
         self.ration.note_flushed(self.writer.has_unwritten_bulk(), has_backlog, &self.connection);
         let bulk = self.writer.has_unwritten_bulk().then(|| self.ration.deadline(now));

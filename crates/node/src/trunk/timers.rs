@@ -24,8 +24,8 @@ pub const TURN_MEMORY: Duration = Duration::from_millis(200);
 pub const STEP: Duration = Duration::from_millis(2);
 /// A silent link stops saving up for a burst.
 pub const LONGEST_SAVING: Duration = Duration::from_millis(50);
-/// The next burst may leave, on a path that drops large ones.
-pub const BURST_SPACING: Duration = Duration::from_millis(4);
+/// After a whole burst: the next may leave, on a path that drops large ones.
+pub const BURST_SPACING: Duration = Duration::from_millis(6);
 /// After the last heavy loss: a path gets large bursts again.
 pub const BURST_MEMORY: Duration = Duration::from_secs(300);
 /// A path has shown no heavy loss and had no bulk for this long: its least round trip in that time is its length.
