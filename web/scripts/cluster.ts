@@ -3,7 +3,7 @@
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { appendFileSync, readFileSync, readdirSync } from 'node:fs';
-import { join } from 'node:path';
+import { dirname, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 
 export const WEB = fileURLToPath(new URL('..', import.meta.url));
@@ -17,6 +17,13 @@ export function tessellate(): string {
   })
     .toString()
     .trim());
+}
+
+/** The path of one of that command's examples, which is built first on the same terms. */
+export function example(name: string): string {
+  const build = ['build', '--quiet', '--locked', '--package', 'tessellate', '--example', name];
+  if (!process.env.TESSELLATE_PROGRAM) execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
+  return join(dirname(tessellate()), 'examples', name);
 }
 
 export class Cluster {

@@ -1,10 +1,9 @@
 // Devices of the Rust SDK, all in one process of `crates/tessellate/examples/peer.rs`.
 
-import { execFileSync, spawn } from 'node:child_process';
-import { dirname, join } from 'node:path';
+import { spawn } from 'node:child_process';
 import { createInterface } from 'node:readline';
 
-import { WEB, tessellate } from '../../scripts/cluster.js';
+import { example } from '../../scripts/cluster.js';
 
 export interface Shown {
   view: { text: string; keys: string[]; length: number };
@@ -31,10 +30,7 @@ export class Natives {
   private lastId = 0;
 
   constructor(private readonly federation: string) {
-    const build = ['build', '--quiet', '--locked', '--package', 'tessellate', '--example', 'peer'];
-    if (!process.env.TESSELLATE_PROGRAM)
-      execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
-    this.process = spawn(join(dirname(tessellate()), 'examples/peer'), {
+    this.process = spawn(example('peer'), {
       stdio: ['pipe', 'pipe', 'inherit'],
     });
     createInterface(this.process.stdout).on('line', (line) => {

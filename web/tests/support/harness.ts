@@ -1,31 +1,24 @@
 // Drives the package through the blank page, or the process, in `tests/page`.
 
-import { cpSync, writeFileSync } from 'node:fs';
+import { cpSync } from 'node:fs';
 import { join } from 'node:path';
 
 import type { Page } from 'playwright-core';
 import type { Options, Role } from 'tessellate-sync';
-import { build } from 'vite';
 
-import { WEB } from '../../scripts/cluster.js';
-import { type Visitor, type World, becomes, openTab, run } from './world.js';
+import { buildHarnessIn } from './project.js';
+import { type Visitor, type World, becomes, openTab } from './world.js';
 
 export interface User extends Visitor {
   page: Page;
   id: string;
 }
 
-/** Makes a project that has the package from its tarball, as a user would, and returns its folder. */
+/** Gives the world its own copy of the harness, and returns its folder. `TESSELLATE_HARNESS` may name a built one. */
 export async function buildHarness(world: World): Promise<string> {
-  const root = join(world.folder, 'page');
-  cpSync(join(WEB, 'tests/page'), root, { recursive: true });
-  writeFileSync(join(root, 'package.json'), '{ "private": true, "type": "module" }');
-  const { stdout } = await run('npm', ['pack', '-w', 'client', '--silent', '--pack-destination', root], WEB);
-  const packages = [`./${stdout.trim()}`, 'yjs', 'y-protocols'];
-  await run('npm', ['install', '--prefer-offline', '--no-audit', ...packages], root);
-  const input = ['index.html', 'smoke.html'].map((page) => join(root, page));
-  await build({ root, logLevel: 'error', build: { rolldownOptions: { input } } });
-  await build({ root, logLevel: 'error', build: { ssr: 'process.ts', outDir: 'node' } });
+  const [root, built] = [join(world.folder, 'page'), process.env.TESSELLATE_HARNESS];
+  if (built) cpSync(built, root, { recursive: true, verbatimSymlinks: true });
+  else await buildHarnessIn(root);
   return root;
 }
 

@@ -6,7 +6,7 @@ import { join } from 'node:path';
 
 import type { Page } from 'playwright-core';
 
-import { Cluster, WEB } from '../../scripts/cluster.js';
+import { Cluster, WEB, example } from '../../scripts/cluster.js';
 
 export const ARCHIVES = join(WEB, 'tests/fixtures/stores');
 
@@ -30,8 +30,7 @@ export const BLOB_BYTES = 70_000;
 
 /** Starts relays that have the same keys in every run. They are new, or else have the archive's disks. */
 export function startStoredCluster(relays: string, archive?: string): Promise<Cluster> {
-  const example = ['--quiet', '--locked', '--package', 'tessellate', '--example', 'stored_cluster'];
-  execFileSync('cargo', ['run', ...example, relays], { cwd: join(WEB, '..'), stdio: 'inherit' });
+  execFileSync(example('stored_cluster'), [relays], { stdio: 'inherit' });
   if (archive) {
     execFileSync('tar', ['--extract', '--gzip', '--file', archive], { cwd: join(relays, '..') });
     for (const node of readdirSync(join(relays, 'nodes'))) rmSync(join(relays, 'nodes', node, 'first-boot'));
