@@ -22,7 +22,8 @@ export function tessellate(): string {
 /** The path of one of that command's examples, which is built first on the same terms. */
 export function example(name: string): string {
   const build = ['build', '--quiet', '--locked', '--package', 'tessellate', '--example', name];
-  if (!process.env.TESSELLATE_PROGRAM) execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
+  if (!process.env.TESSELLATE_PROGRAM)
+    execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
   return join(dirname(tessellate()), 'examples', name);
 }
 
