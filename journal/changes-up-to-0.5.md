@@ -99,7 +99,7 @@ Relays and operators:
 
 Space and stalls:
 
-- An overload of the relays' networks ends when its load does, unless it is [very large](../README.md#stalls). Saving used to stop for as long as the lines stayed narrow.
+- An overload of the relays' networks ends when its load does, unless it is [very large](../docs/known-issues.md#stalls). Saving used to stop for as long as the lines stayed narrow.
 - A node that reboots with a full disk answers lookups again, so revocations go on.
 - With one relay in reach, edits of up to 16 MiB are passed on, and so are their authors' later ones. A reader no longer fails over more slowly the second time.
 - Editors no longer wait 1.5 s more for each relay at which their board's owner is down.

@@ -1,6 +1,6 @@
 # What became of the known bugs of 0.4.0
 
-A model drew a list of 52 entries from the project's own records at 6dba9c2, and numbered them K1 to K52. This page says where each stands. "Open" means that it was among the [known issues](../README.md#known-issues) when this was written.
+A model drew a list of 52 entries from the project's own records at 6dba9c2, and numbered them K1 to K52. This page says where each stands. "Open" means that it was among the [known issues](../docs/known-issues.md) when this was written.
 "Cannot hold" means that the [guarantees](../docs/guarantees.md#what-cannot-hold) give the proof, which [a reviewer has checked](which-limits-have-a-proof.md). A few entries named no failure, only a gap in the evidence or a missed target of speed, and say so.
 
 | | Entry | State |

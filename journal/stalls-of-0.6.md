@@ -1,6 +1,6 @@
 # The stalls that were known at 0.6.0
 
-The manual of 0.6.0 had a page of known issues. The [README](../README.md#known-issues) now lists what is open, in a line each. This entry keeps that page's figures and reasons for which a line has no room.
+The manual of 0.6.0 had a page of known issues. The [README](../docs/known-issues.md) now lists what is open, in a line each. This entry keeps that page's figures and reasons for which a line has no room.
 They are as they stood at 230106d0, and are not kept up to date. Figures are from the simulator, unless they say otherwise. [A later section](#relays-and-load-played-again-for-070) has newer ones.
 
 ## Stalls

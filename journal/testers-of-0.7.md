@@ -142,7 +142,7 @@ No tester's report covers these later changes:
 
 ## Next steps
 
-The [known issues](../README.md#known-issues) come first, and each that has no test needs one. What follows are leads, and none is a confirmed bug. Those that were settled have been taken out, and [the later testers have more](later-testers-of-0.7.md#leads).
+The [known issues](../docs/known-issues.md) come first, and each that has no test needs one. What follows are leads, and none is a confirmed bug. Those that were settled have been taken out, and [the later testers have more](later-testers-of-0.7.md#leads).
 
 ### Seen once or twice
 

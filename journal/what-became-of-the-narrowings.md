@@ -1,7 +1,7 @@
 # What became of the narrowed promises and checks
 
 A model reviewer listed where release 0.6.0 had narrowed a promise, loosened a check or given a warning in place of a fix. This page says how each stands in 0.7.0.
-Another model wrote it from the code, the manual and the journal, and ran nothing. *Open* means that it is among the [known issues](../README.md#known-issues).
+Another model wrote it from the code, the manual and the journal, and ran nothing. *Open* means that it is among the [known issues](../docs/known-issues.md).
 
 ## Promises
 

@@ -1,6 +1,6 @@
 # A relay's retired key still counted for new statements
 
-**Found by** a model's review, by reading. Two cases are still [open](../../README.md#known-issues). Only scripts have shown it.
+**Found by** a model's review, by reading. Two cases are still [open](../../docs/known-issues.md). Only scripts have shown it.
 
 **How it shows.** A lying relay that has another's retired key made a certificate from one honest vote. A member with three retired keys could carry relays an epoch that none had voted for. And with one such key, a liar makes a removed writer's late edit count.
 
