@@ -95,7 +95,7 @@ pub struct HostArguments {
     /// nodes can vote and reads the time from standard input.
     #[arg(long)]
     start_at: Option<f64>,
-    /// Ends the nodes this long after the last phase. Twice the workload's `drain_s` if not given.
+    /// Ends the nodes this long after the last phase. If not given, once the workers can need them no longer.
     #[arg(long)]
     linger_s: Option<u16>,
     #[arg(long)]
@@ -190,7 +190,7 @@ fn host(arguments: &HostArguments) -> Result<()> {
     tally.write(&arguments.result)?;
     let lingered =
         arguments.linger_s.map(|seconds| timeline.end.saturating_add(time::from_seconds(seconds.into())));
-    clock.block_until(lingered.unwrap_or(timeline.audited));
+    clock.block_until(lingered.unwrap_or(timeline.reread));
     host.note_crashes(&mut tally);
     tally.write(&arguments.result)
 }

@@ -21,6 +21,16 @@ pub struct GroupHistory {
     /// They are measured with another board of the group.
     #[serde(default)]
     pub repeats_changes: bool,
+    /// Only of a board with a violation.
+    #[serde(default)]
+    pub rereading: Option<Rereading>,
+}
+
+/// What a fresh device got from the relays, after the record had ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Rereading {
+    Synced(Seat),
+    Failed(String),
 }
 
 /// One device in one group.

@@ -10,6 +10,8 @@ const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml")
 const COMPANY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/company.toml");
 const LIGHT_GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/light-guests.toml");
 const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
+const LATE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late.toml");
+const LOST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lost.toml");
 
 fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {
     lab_with(SMOKE, dir, command, arguments)
@@ -117,4 +119,24 @@ fn a_light_guest_has_the_edits_in_the_snapshot_that_it_starts_from() {
     let scratch = tempfile::tempdir().unwrap();
     let run = lab_with(LIGHT_GUESTS, scratch.path(), "run", &["--report=report.json"]);
     assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+}
+
+/// How many boards were late, lost and unread, in a run in which some viewer lacks a saved edit.
+fn fates(workload: &str) -> [u64; 3] {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(workload, scratch.path(), "run", &["--report=report.json"]);
+    let errors = String::from_utf8_lossy(&run.stderr);
+    assert!(run.status.code() == Some(1) && errors.contains("saved_is_delivered"), "{errors}");
+    let report = json(&scratch.path().join("report.json"));
+    ["boards_late", "boards_lost", "boards_unread"].map(|key| report[key].as_u64().unwrap())
+}
+
+#[test]
+fn edits_that_are_still_on_their_way_are_late_and_fail_the_run() {
+    assert_eq!(fates(LATE), [2, 0, 0]);
+}
+
+#[test]
+fn edits_whose_only_two_relays_were_wiped_are_lost() {
+    assert_eq!(fates(LOST), [0, 1, 0]);
 }

@@ -1,25 +1,27 @@
 //! Saved edits reach every member, and boards agree.
 
 use super::{Finding, Group, Promise};
-use crate::history::Ranges;
+use crate::history::{Ranges, Seat};
 use crate::time::NEVER;
 
 pub fn missing_edit(group: &Group) -> Option<Finding> {
+    let (device, lack) = group.viewers().find_map(|(device, seat)| Some((device, lack(group, seat)?)))?;
+    Some((Promise::SavedIsDelivered, format!("device {device} {lack}")))
+}
+
+/// Words for the first saved edits of another device that this one has not got.
+pub fn lack(group: &Group, seat: &Seat) -> Option<String> {
     let nothing = Ranges::default();
-    for (device, seat) in group.viewers() {
-        for (stream, (author, sent)) in group.streams.iter().filter(|(_, (author, _))| *author != device) {
-            let gaps = seat.got.get(stream).unwrap_or(&nothing).gaps(sent.len() as u32);
-            let mut missing = gaps.filter(|sequence| sent[*sequence as usize].saved != NEVER);
-            if let Some(first) = missing.next() {
-                let (count, saved) = (1 + missing.count(), sent[first as usize].saved);
-                let detail = format!(
-                    "device {device} lacks {count} saved edits of device {author}, from number {first}, saved at {saved} µs"
-                );
-                return Some((Promise::SavedIsDelivered, detail));
-            }
-        }
-    }
-    None
+    let mut others = group.streams.iter().filter(|(stream, _)| !seat.sent.contains_key(stream));
+    others.find_map(|(stream, (author, sent))| {
+        let gaps = seat.got.get(stream).unwrap_or(&nothing).gaps(sent.len() as u32);
+        let mut missing = gaps.filter(|sequence| sent[*sequence as usize].saved != NEVER);
+        let first = missing.next()?;
+        let (count, saved) = (1 + missing.count(), sent[first as usize].saved);
+        Some(format!(
+            "lacks {count} saved edits of device {author}, from number {first}, saved at {saved} µs"
+        ))
+    })
 }
 
 pub fn invented_edit(group: &Group) -> Option<Finding> {

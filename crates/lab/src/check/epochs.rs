@@ -3,7 +3,7 @@
 use tessellate_wire::Map;
 
 use super::{Finding, Group, Promise};
-use crate::history::Outcome;
+use crate::history::{Outcome, Seat};
 
 pub fn fork(group: &Group) -> Option<Finding> {
     let mut first_seen = Map::default();
@@ -38,13 +38,29 @@ pub fn step_back(group: &Group) -> Option<Finding> {
 }
 
 pub fn left_behind(group: &Group) -> Option<Finding> {
+    let newest = newest(group)?;
+    let (device, lag) = group.viewers().find_map(|(device, seat)| Some((device, lag(seat, newest)?)))?;
+    Some((Promise::OneHistory, format!("device {device} {lag}")))
+}
+
+/// Words for a committed epoch that a device from outside the record did not find at the relays.
+pub fn lack(group: &Group, seat: &Seat) -> Option<String> {
+    let differs = group.seats.iter().flat_map(|other| &other.epochs).find(|known| {
+        seat.epochs.iter().any(|own| own.epoch == known.epoch && own.fingerprint != known.fingerprint)
+    });
+    differs
+        .map(|known| format!("entered another epoch {}", known.epoch))
+        .or_else(|| lag(seat, newest(group)?))
+}
+
+fn newest(group: &Group) -> Option<u64> {
     let entered = group.seats.iter().filter_map(|seat| Some(seat.epochs.last()?.epoch));
-    let newest = entered.chain(group.changes.iter().filter_map(|change| change.committed_in())).max()?;
-    group.viewers().find_map(|(device, seat)| {
-        let last = seat.epochs.last().map(|entered| entered.epoch);
-        let detail = || format!("device {device} ended in epoch {last:?}, but epoch {newest} was committed");
-        (last < Some(newest)).then(|| (Promise::OneHistory, detail()))
-    })
+    entered.chain(group.changes.iter().filter_map(|change| change.committed_in())).max()
+}
+
+fn lag(seat: &Seat, newest: u64) -> Option<String> {
+    let last = seat.epochs.last().map(|entered| entered.epoch);
+    (last < Some(newest)).then(|| format!("ended in epoch {last:?}, but epoch {newest} was committed"))
 }
 
 pub fn wrong_membership(group: &Group) -> Option<Finding> {

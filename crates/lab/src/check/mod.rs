@@ -2,6 +2,7 @@
 
 mod delivery;
 mod epochs;
+mod fate;
 mod outages;
 mod removal;
 #[cfg(test)]
@@ -10,6 +11,7 @@ pub mod tests;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{Map, StreamId};
 
+pub use self::fate::{Fate, fate};
 use crate::history::{Change, GroupHistory, Outcome, Seat, Sent};
 use crate::network::Network;
 use crate::time::{Micros, NEVER};
@@ -19,6 +21,9 @@ pub struct Violation {
     pub promise: Promise,
     pub group: String,
     pub detail: String,
+    /// `None` for a breach that no waiting would mend, on a board that is whole, and for one that is about no board.
+    #[serde(default)]
+    pub fate: Option<Fate>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,8 +67,27 @@ pub fn check(history: &GroupHistory, network: &Network) -> Vec<Violation> {
         outages::saved_by_one_relay(&group, network),
         outages::edits_stopped(&group, network),
     ];
-    let findings = safety.into_iter().flatten().chain(group.outstanding());
-    findings.map(|(promise, detail)| Violation { promise, group: history.name.clone(), detail }).collect()
+    let (fate, trouble) = history.rereading.as_ref().map(|rereading| fate(history, rereading)).unzip();
+    let wrong = fate.filter(|fate| *fate != Fate::Late);
+    let outstanding: Vec<Finding> = group.outstanding().collect();
+    // Boards that differ although nothing is on its way will stay so.
+    let is_waiting = outstanding.iter().any(|(promise, _)| *promise != Promise::SameBoard);
+    let reread = trouble.flatten().map(|trouble| {
+        let promise = if fate == Some(Fate::Lost) { Promise::SavedIsDelivered } else { Promise::Progress };
+        (promise, format!("a fresh device {trouble}"))
+    });
+    let findings = safety.into_iter().flatten().chain(reread).map(|finding| (finding, wrong));
+    findings
+        .chain(outstanding.into_iter().map(|finding| (finding, if is_waiting { fate } else { wrong })))
+        .map(|((promise, detail), fate)| Violation { promise, group: history.name.clone(), detail, fate })
+        .collect()
+}
+
+impl Violation {
+    /// Something failed or never ended, outside any board's history.
+    pub fn of_progress(group: String, detail: String) -> Violation {
+        Violation { promise: Promise::Progress, group, detail, fate: None }
+    }
 }
 
 impl<'a> Group<'a> {

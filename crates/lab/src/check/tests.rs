@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use tessellate_wire::{Hash, RelayId, StreamId};
 
-use super::{Promise, check};
-use crate::history::{Arrival, Change, ChangeKind, Entered, GroupHistory, Outcome, Seat, Sent, Stay};
+use super::{Fate, Promise, check};
+use crate::history::{
+    Arrival, Change, ChangeKind, Entered, GroupHistory, Outcome, Rereading, Seat, Sent, Stay,
+};
 use crate::network::tests::network;
 use crate::time::{Micros, NEVER};
 
@@ -53,6 +55,7 @@ pub fn honest() -> GroupHistory {
         seats: vec![seat; 3],
         changes: vec![removal],
         repeats_changes: false,
+        rereading: None,
     };
     edit(&mut history, ALICE, 5 * SECOND, 1, &[BOB, CAROL]);
     enter(&mut history.seats[ALICE], 2, 21 * SECOND);
@@ -268,4 +271,32 @@ fn a_hire_must_find_every_board_of_its_group() {
     let lacks = |history: &mut GroupHistory| history.seats[0].lacked_in_space.push("a board".into());
     assert_eq!(broken("", lacks), [Promise::SavedIsDelivered]);
     assert_eq!(broken("", |history| history.seats[0].looks_around.push(SECOND..NEVER)), [Promise::Progress]);
+}
+
+#[test]
+fn a_board_is_late_only_if_a_fresh_device_got_every_saved_edit_and_epoch() {
+    let fates = |doctor: fn(&mut GroupHistory), read: fn(Seat) -> Rereading| {
+        let mut history = honest();
+        history.rereading = Some(read(history.seats[BOB].clone()));
+        doctor(&mut history);
+        check(&history, &network("", "")).into_iter().map(|violation| violation.fate).collect::<Vec<_>>()
+    };
+    let behind = |history: &mut GroupHistory| history.seats[BOB].got.clear();
+    assert_eq!(fates(behind, Rereading::Synced), [Some(Fate::Late)]);
+    assert_eq!(fates(behind, |_| Rereading::Failed("no".into())), [Some(Fate::Unread); 2]);
+    let lacking: [fn(Seat) -> Rereading; 3] = [
+        |seat| Rereading::Synced(Seat { got: Default::default(), ..seat }),
+        |seat| Rereading::Synced(Seat { epochs: seat.epochs[..1].into(), ..seat }),
+        |seat| {
+            Rereading::Synced(Seat {
+                epochs: vec![Entered { epoch: 2, fingerprint: Hash::ZERO, at: 0 }],
+                ..seat
+            })
+        },
+    ];
+    for read in lacking {
+        assert_eq!(fates(behind, read), [Some(Fate::Lost); 2]);
+    }
+    assert_eq!(fates(|history| history.seats[BOB].forked_in = Some(2), Rereading::Synced), [None]);
+    assert_eq!(fates(|history| history.seats[BOB].board = Some(Hash([9; 32])), Rereading::Synced), [None]);
 }

@@ -16,7 +16,7 @@ use tessellate_wire::ids::RELAYS;
 
 use self::node::{FAULTS_FILE, NodeProcess};
 use self::reading::Reading;
-use crate::check::{Promise, Violation};
+use crate::check::Violation;
 use crate::report::tally::{Tally, Wait};
 use crate::time::{Micros, NEVER, RunClock};
 use crate::workload::{Fault, FaultKind, Timeline, Workload};
@@ -156,9 +156,7 @@ impl Host {
 
     pub fn note_crashes(&mut self, tally: &mut Tally) {
         let crashes = self.nodes.iter_mut().filter_map(NodeProcess::take_crash);
-        let crashes =
-            crashes.map(|detail| Violation { promise: Promise::Progress, group: String::new(), detail });
-        tally.add_violations(crashes.collect());
+        tally.add_violations(crashes.map(|detail| Violation::of_progress(String::new(), detail)).collect());
     }
 }
 

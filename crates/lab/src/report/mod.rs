@@ -14,6 +14,7 @@ use tessellate_node::cluster::REGIONS;
 use tessellate_relay::Flows;
 
 use self::tally::{Cost, Count, NodeUsage, PeriodTally, Tally, Wait};
+use crate::check::Fate;
 use crate::workload::Workload;
 use crate::{nats, time};
 
@@ -61,6 +62,11 @@ impl Report {
         let mut report = figures(&whole, seconds);
         report["violations"] = json!(tally.violations);
         report["violation_count"] = json!(tally.violation_count);
+        for (key, fate) in
+            [("boards_late", Fate::Late), ("boards_lost", Fate::Lost), ("boards_unread", Fate::Unread)]
+        {
+            report[key] = json!(tally.boards.get(&fate).unwrap_or(&0));
+        }
         report["void"] = json!(tally.void);
         report["set_up_s"] = json!(round(tally.set_up_s));
         report["phases"] = phases.into();
@@ -109,6 +115,11 @@ impl Report {
         listed("void").iter().for_each(|reason| eprintln!("void: {reason}"));
         listed("violations").iter().take(10).for_each(|violation| eprintln!("violation: {violation}"));
         println!("{} violations", self.keys["violation_count"]);
+        if !listed("violations").is_empty() {
+            let [late, lost, unread] =
+                ["boards_late", "boards_lost", "boards_unread"].map(|key| &self.keys[key]);
+            println!("boards: {late} late, {lost} lost, {unread} unread");
+        }
         Ok(match (listed("violations"), listed("void")) {
             ([], []) => ExitCode::SUCCESS,
             ([], _) => EXIT_VOID.into(),

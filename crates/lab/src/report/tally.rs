@@ -10,7 +10,7 @@ use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
 use super::latency::Latency;
-use crate::check::Violation;
+use crate::check::{Fate, Violation};
 use crate::plan::Share;
 use crate::time::Micros;
 use crate::workload::{Region, Workload};
@@ -28,6 +28,8 @@ pub struct Tally {
     pub shares: Vec<(u64, Share)>,
     pub violations: Vec<Violation>,
     pub violation_count: usize,
+    /// How many of those with violations had each fate.
+    pub boards: BTreeMap<Fate, usize>,
     /// Why the figures cannot be trusted.
     pub void: Vec<String>,
     pub set_up_s: f64,
@@ -149,6 +151,7 @@ impl Tally {
             shares: Vec::new(),
             violations: Vec::new(),
             violation_count: 0,
+            boards: BTreeMap::new(),
             void: Vec::new(),
             set_up_s: 0.0,
             trunk_added_us: None,
@@ -176,7 +179,8 @@ impl Tally {
     pub fn add_violations(&mut self, violations: Vec<Violation>) {
         self.violation_count += violations.len();
         self.violations.extend(violations);
-        self.violations.sort_by_key(|violation| violation.promise);
+        // A crowd of late ones must not push a worse one off the list.
+        self.violations.sort_by_key(|violation| (violation.fate, violation.promise));
         self.violations.truncate(LISTED_VIOLATIONS);
     }
 
@@ -185,6 +189,7 @@ impl Tally {
         self.shares.extend(other.shares);
         self.violation_count += other.violation_count.saturating_sub(other.violations.len());
         self.add_violations(other.violations);
+        other.boards.into_iter().for_each(|(fate, count)| *self.boards.entry(fate).or_default() += count);
         self.void.extend(other.void);
         self.set_up_s = self.set_up_s.max(other.set_up_s);
         self.periods.iter_mut().zip(&other.periods).for_each(|(ours, theirs)| ours.add(theirs));

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, Socket};
+use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, RecoveryKey, Socket};
 use tessellate_wire::{BoardId, Map};
 
 use super::recorder::{Recorder, cursor_state};
@@ -13,7 +13,6 @@ use super::{Run, background, edits, lock};
 use crate::network::access::Access;
 use crate::network::carrier;
 use crate::time::Micros;
-use crate::workload::Region;
 
 /// Longer than any step of set-up takes on an overloaded machine.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,6 +20,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Device {
     pub client: Client,
     pub recorder: Arc<Recorder>,
+    pub recovery_key: Option<RecoveryKey>,
     boards: Mutex<Map<BoardId, Arc<Board>>>,
 }
 
@@ -47,12 +47,12 @@ impl Device {
     /// Ends once others can add the device's user.
     pub async fn enrol(
         run: &Run,
-        region: Region,
-        seed: u64,
+        access: Access,
         enrolment: Enrolment,
         processors: Processors,
     ) -> Result<Arc<Device>> {
-        let access = Access::new(run.network.clone(), run.clock.clone(), region, seed);
+        let region = access.region;
+        let recovery_key = if let Enrolment::NewUser(key) = &enrolment { Some(key.clone()) } else { None };
         let recorder = Arc::new(Recorder::new(access, processors != Processors::Contended));
         lock(&run.recorders).push(recorder.clone());
         let (observer, access) = (recorder.clone(), recorder.access.clone());
@@ -75,7 +75,7 @@ impl Device {
             Client::create(MemoryStorage::default(), options, enrolment)?
         };
         recorder.record().client = Some(client.clone());
-        let device = Arc::new(Device { client, recorder, boards: Mutex::default() });
+        let device = Arc::new(Device { client, recorder, recovery_key, boards: Mutex::default() });
         step("publishing key packages", device.client.sync()).await?;
         Ok(device)
     }

@@ -8,6 +8,7 @@ mod gate;
 mod gestures;
 mod person;
 mod recorder;
+mod rereading;
 mod space;
 mod team;
 
@@ -25,7 +26,8 @@ use tokio::task::JoinSet;
 pub use self::edits::EditKind;
 use self::gate::Gate;
 use self::recorder::Recorder;
-use crate::check::{self, Promise, Violation};
+use self::team::Played;
+use crate::check::{self, Violation};
 use crate::history::GroupHistory;
 use crate::network::Network;
 use crate::plan::{self, Share};
@@ -111,22 +113,25 @@ pub async fn work(
 
     run.watch_periods(&mut tally.periods).await;
     let mut histories = Vec::new();
-    let (mut ended, deadline) = (Vec::new(), run.timeline.audited + LAST_WORD);
+    let (mut ended, deadline) = (Vec::new(), run.timeline.reread + LAST_WORD);
     while let Some(team) = run.clock.by(deadline, teams.join_next()).await.flatten() {
         ended.push(team?);
     }
     if !teams.is_empty() {
-        let (group, detail) = (String::new(), format!("{} teams did not finish in time", teams.len()));
-        tally.add_violations(vec![Violation { promise: Promise::Progress, group, detail }]);
+        let detail = format!("{} teams did not finish in time", teams.len());
+        tally.add_violations(vec![Violation::of_progress(String::new(), detail)]);
     }
     for (class, number, played) in ended {
         match played {
-            Ok(groups) => {
+            Ok(Played { histories: groups, failure }) => {
+                let failure =
+                    failure.map(|detail| Violation::of_progress(format!("{class}/{number}"), detail));
+                tally.add_violations(failure.into_iter().collect());
                 histories.extend(groups.into_iter().map(|group| run.judge(&class, group, &mut tally)))
             }
             Err(error) => {
                 let (group, detail) = (format!("{class}/{number}"), format!("{error:#}"));
-                tally.add_violations(vec![Violation { promise: Promise::Progress, group, detail }]);
+                tally.add_violations(vec![Violation::of_progress(group, detail)]);
             }
         }
     }
@@ -209,7 +214,11 @@ impl Run {
     }
 
     fn judge(&self, class: &str, history: GroupHistory, tally: &mut Tally) -> GroupHistory {
-        tally.add_violations(check::check(&history, &self.network));
+        let violations = check::check(&history, &self.network);
+        if let Some(fate) = violations.iter().filter_map(|violation| violation.fate).min() {
+            *tally.boards.entry(fate).or_default() += 1;
+        }
+        tally.add_violations(violations);
         Measurer { timeline: &self.timeline, network: &self.network, periods: &mut tally.periods }
             .add(class, &history);
         history

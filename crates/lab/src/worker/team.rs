@@ -16,6 +16,7 @@ use super::recorder::Record;
 use super::{Run, changes, edits, lock, person};
 use crate::check;
 use crate::history::{Change, ChangeKind, GroupHistory, Outcome, Seat};
+use crate::network::access::Access;
 use crate::plan::{TeamPlan, Weights, derive_seed, is_chosen};
 use crate::time::Micros;
 use crate::workload::{Action, TeamClass};
@@ -43,8 +44,14 @@ pub struct TeamGroup {
     pub changes: Arc<Mutex<Vec<Change>>>,
 }
 
+pub struct Played {
+    pub histories: Vec<GroupHistory>,
+    /// Why the audit could not begin.
+    pub failure: Option<String>,
+}
+
 /// Holds `in_set_up` until the team is ready for the first phase.
-pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) -> Result<Vec<GroupHistory>> {
+pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) -> Result<Played> {
     let class = &run.workload.teams[plan.class];
     let passing =
         run.timeline.phases.iter().find(|(_, phase)| Some(&phase.name) == class.passing_in.as_ref());
@@ -55,7 +62,7 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
         run.clock.sleep_until(span.start + (span.len() as f64 * progress) as Micros).await;
         let team = Team::set_up(run.clone(), plan).await?;
         run.late_teams.fetch_add((run.clock.now() > span.end).into(), Relaxed);
-        return Ok(team.hand_in(run.timeline.drained).await);
+        return Ok(team.finish(run.timeline.drained, None).await);
     }
 
     let team = Arc::new(Team::set_up(run.clone(), plan).await?);
@@ -81,10 +88,11 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
     let mut team = Arc::unwrap_or_clone(team);
     let is_audited = team.plan.groups.iter().any(|group| group.is_audited);
     if is_audited && team.settle(run.timeline.drained).await {
-        team.audit().await?;
-        return Ok(team.hand_in(run.timeline.audited).await);
+        let began = run.clock.by(run.timeline.audited, team.audit()).await.context("out of time").flatten();
+        let failure = began.err().map(|error| format!("the audit could not begin: {error:#}"));
+        return Ok(team.finish(run.timeline.audited, failure).await);
     }
-    Ok(team.hand_in(run.timeline.drained).await)
+    Ok(team.finish(run.timeline.drained, None).await)
 }
 
 impl Team {
@@ -96,6 +104,16 @@ impl Team {
     pub fn admins(&self, group: usize) -> impl Iterator<Item = usize> + use<> {
         let (founders, group) = (self.plan.founders, if self.class().one_group { 0 } else { group });
         (group..group + self.class().admins.min(founders)).map(move |device| device % founders)
+    }
+
+    pub fn creator(&self, group: usize) -> usize {
+        self.admins(group).next().expect("a group has an admin")
+    }
+
+    /// Not the first device's.
+    pub fn other_region(&self) -> RelayId {
+        let others: Vec<_> = self.plan.regions[0].others().collect();
+        others[self.plan.seed as usize % others.len()]
     }
 
     pub fn edits_per_writer_s(&self) -> f64 {
@@ -142,7 +160,8 @@ impl Team {
         } else {
             Processors::Ample
         };
-        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, processors)).await
+        let access = Access::new(self.run.network.clone(), self.run.clock.clone(), region, seed);
+        self.run.enrolling.pass(Device::enrol(&self.run, access, enrolment, processors)).await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
@@ -151,7 +170,7 @@ impl Team {
             let members = (0..self.plan.founders).chain(self.plan.regions.len()..self.devices.len());
             try_join_all(members.map(|device| self.open_at_start(index, id, device))).await?;
         } else {
-            let creator = &self.devices[self.admins(index).next().expect("a group has an admin")];
+            let creator = &self.devices[self.creator(index)];
             let board = creator.client.group(id.group).open_light_board(id.key, false)?;
             step("saving a first edit", board.saved(board.apply_update(vec![0; 20])?)).await?;
         }
@@ -202,10 +221,8 @@ impl Team {
     async fn audit(&mut self) -> Result<()> {
         let audited: Vec<usize> =
             (0..self.plan.groups.len()).filter(|group| self.plan.groups[*group].is_audited).collect();
-        let elsewhere: Vec<_> = self.plan.regions[0].others().collect();
         let auditor = self.devices.len();
-        let region = elsewhere[self.plan.seed as usize % elsewhere.len()];
-        self.devices.push(self.enrol(auditor, region, None).await?);
+        self.devices.push(self.enrol(auditor, self.other_region(), None).await?);
         for &group in &audited {
             let Some(asker) = self.admins(group).find(|admin| !self.devices[*admin].is_cut_off()) else {
                 continue;
@@ -224,6 +241,12 @@ impl Team {
             ));
         }
         Ok(())
+    }
+
+    async fn finish(&self, deadline: Micros, failure: Option<String>) -> Played {
+        let mut histories = self.hand_in(deadline).await;
+        self.reread(&mut histories).await;
+        Played { histories, failure }
     }
 
     /// Ends the record at a moment when nothing is outstanding in it, or else at the deadline. Devices run on after their
@@ -245,7 +268,7 @@ impl Team {
                 });
                 let name = format!("{}/{}/{}", self.class().name, self.plan.number, group.id);
                 let repeats_changes = self.class().one_group && group.id != self.groups[0].id;
-                GroupHistory { name, seats: seats.collect(), changes, repeats_changes }
+                GroupHistory { name, seats: seats.collect(), changes, repeats_changes, rereading: None }
             });
             return histories.collect();
         }

@@ -14,6 +14,7 @@ use crate::time::{self, Micros, NEVER, Span};
 
 /// The lengths of the windows after each fault's start and end. No option scales them.
 const WINDOWS_S: [u32; 2] = [4, 10];
+const SHORTEST_REREADING: Micros = 30_000_000;
 
 /// Each region has one relay, and is named by its seat.
 pub type Region = RelayId;
@@ -120,6 +121,8 @@ pub struct Timeline {
     pub drained: Micros,
     /// The audit gets as long again as draining.
     pub audited: Micros,
+    /// So does the reading of boards with violations.
+    pub reread: Micros,
 }
 
 /// The first seconds after a fault has begun or ended, as far as the last phase reaches.
@@ -158,7 +161,9 @@ impl Timeline {
             }
         }
         let drain = time::from_seconds(drain_s);
-        Timeline { phases, faults, windows, end, drained: end + drain, audited: end + 2 * drain }
+        let (drained, audited) = (end + drain, end + 2 * drain);
+        let reread = audited + drain.max(SHORTEST_REREADING);
+        Timeline { phases, faults, windows, end, drained, audited, reread }
     }
 
     /// `None` in set-up and while draining.
