@@ -18,8 +18,8 @@ use crate::local::{self, LocalOptions};
 use crate::nats;
 use crate::network::Network;
 use crate::plan::{self, Share};
-use crate::report::Report;
 use crate::report::tally::Tally;
+use crate::report::{Report, table};
 use crate::time::{self, RunClock};
 use crate::worker::{self, Start};
 use crate::workload::WorkloadArguments;
@@ -42,6 +42,8 @@ pub enum Command {
         #[command(flatten)]
         options: LocalOptions,
     },
+    /// Prints where a run's time went, as Markdown.
+    Table { report: PathBuf },
     /// Runs the deterministic simulator.
     Sim(tessellate_sim::Command),
     /// For many machines: writes the cluster's folder, the same wherever it is run. Its keys are no secret.
@@ -98,6 +100,9 @@ pub struct HostArguments {
     /// Ends the nodes this long after the last phase. If not given, once the workers can need them no longer.
     #[arg(long)]
     linger_s: Option<u16>,
+    /// Another build's `tessellate-lab`, whose nodes are played. It should also have written the layout.
+    #[arg(long)]
+    node_lab: Option<PathBuf>,
     #[arg(long)]
     result: PathBuf,
 }
@@ -152,6 +157,10 @@ impl Command {
                 }
                 return Report::new(&workload, tally).publish(&report);
             }
+            Command::Table { report } => {
+                let table = || table::markdown(&serde_json::from_slice(&std::fs::read(&report)?)?);
+                print!("{}", table().with_context(|| format!("in the report {}", report.display()))?);
+            }
             Command::Sim(command) => return Ok(command.run()),
             Command::Check { workload, histories } => return check(&workload, &histories),
             Command::Layout { workload: arguments, dir, hosts, first_port } => {
@@ -181,7 +190,7 @@ fn host(arguments: &HostArguments) -> Result<()> {
     ensure!(!nodes.is_empty(), "the layout puts no node on {}", arguments.host);
     let (timeline, clock, mut tally) = (workload.timeline(), RunClock::default(), Tally::new(&workload));
     ensure!(!Network::new(&workload.links, &timeline).cuts_trunks(), "only a local run can cut trunks");
-    let mut host = Host::start(nodes, &[])?;
+    let mut host = Host::start(nodes.clone(), arguments.node_lab.as_deref(), &[])?;
     let start = arguments
         .start_at
         .map_or_else(|| host.wait_until_ready().and_then(|()| local::agree_on_start()), Ok)?;
@@ -192,6 +201,8 @@ fn host(arguments: &HostArguments) -> Result<()> {
         arguments.linger_s.map(|seconds| timeline.end.saturating_add(time::from_seconds(seconds.into())));
     clock.block_until(lingered.unwrap_or(timeline.reread));
     host.note_crashes(&mut tally);
+    drop(host);
+    nodes.iter().try_for_each(|node| cluster.forget_proof(node))?;
     tally.write(&arguments.result)
 }
 

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, StreamId};
 
 use crate::network::added::WriteNumber;
 use crate::time::{Micros, NEVER, Span};
@@ -21,6 +22,9 @@ pub struct GroupHistory {
     /// They are measured with another board of the group.
     #[serde(default)]
     pub repeats_changes: bool,
+    /// The number of the node that owned it at each relay, when the run began.
+    #[serde(default)]
+    pub owners: Option<[u16; RELAYS]>,
     /// Only of a board with a violation.
     #[serde(default)]
     pub rereading: Option<Rereading>,
@@ -112,6 +116,9 @@ pub struct Stay {
     pub since: Micros,
     /// `None` while it was offline.
     pub relay: Option<RelayId>,
+    /// The number of its gateway there.
+    #[serde(default)]
+    pub node: u16,
     /// The relays that this one said it hears, its own included.
     pub hears: RelaySet,
 }
@@ -128,6 +135,9 @@ pub struct Sent {
     /// [`NEVER`] for an edit that the SDK made by itself.
     pub due: Micros,
     pub made: Micros,
+    /// When the device first sent it.
+    #[serde(default)]
+    pub left: Micros,
     pub saved: Micros,
     /// When it was first reported as refused. It may turn out to be saved all the same.
     #[serde(default)]
@@ -146,6 +156,11 @@ pub struct Sent {
     /// The same for the news that it was saved.
     #[serde(default)]
     pub added_to_receipt: Micros,
+    /// What losses and a narrow link added to each of the two.
+    #[serde(default)]
+    pub hindered: Micros,
+    #[serde(default)]
+    pub receipt_hindered: Micros,
     /// The write that first carried it, until its part of `added` is known.
     #[serde(skip)]
     pub write: Option<WriteNumber>,
@@ -161,6 +176,9 @@ pub struct Arrival {
     /// What the lab's own timers and jitter added on the viewer's link.
     #[serde(default)]
     pub added: Micros,
+    /// What losses and a narrow link added there.
+    #[serde(default)]
+    pub hindered: Micros,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -248,6 +266,19 @@ impl Seat {
         })
     }
 
+    /// The gateway that it was at, or had been at last.
+    pub fn node_at(&self, at: Micros) -> Option<NodeId> {
+        self.stays[..self.stays.partition_point(|stay| stay.since <= at)].iter().rev().find_map(Stay::node)
+    }
+
+    /// The gateway that it was at first, if it lost or left that before the span's end.
+    pub fn node_left_during(&self, span: Span) -> Option<NodeId> {
+        let first = self.node_at(span.start)?;
+        let begun = self.stays.partition_point(|stay| stay.since <= span.start);
+        let mut stays = self.stays[begun - 1..].iter().take_while(|stay| stay.since < span.end);
+        stays.any(|stay| stay.node() != Some(first)).then_some(first)
+    }
+
     /// Returns how many of the edits were new to the device.
     pub fn receive(&mut self, arrival: Arrival) -> u32 {
         if self.sent.contains_key(&arrival.stream) {
@@ -320,12 +351,19 @@ impl Seat {
     }
 }
 
+impl Stay {
+    fn node(&self) -> Option<NodeId> {
+        Some(NodeId { relay: self.relay?, number: self.node })
+    }
+}
+
 impl Sent {
     pub fn new(made: Micros) -> Sent {
-        let (added, added_to_receipt, write) = (0, 0, None);
+        let (added, added_to_receipt, hindered, receipt_hindered, write) = Default::default();
         Sent {
             due: NEVER,
             made,
+            left: NEVER,
             saved: NEVER,
             refused: None,
             bytes: 0,
@@ -333,6 +371,8 @@ impl Sent {
             continues_drag: false,
             added,
             added_to_receipt,
+            hindered,
+            receipt_hindered,
             write,
         }
     }

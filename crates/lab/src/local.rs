@@ -38,6 +38,9 @@ pub struct LocalOptions {
     pub workers: Option<std::num::NonZeroUsize>,
     #[command(flatten)]
     pub pins: Pins,
+    /// Another build's `tessellate-lab`, whose nodes are played. It must be able to read this one's files.
+    #[arg(long, conflicts_with = "federation")]
+    pub node_lab: Option<PathBuf>,
     /// A `nats-server` program. The workload is then also played against JetStream, on the same processors.
     #[arg(long)]
     pub nats: Option<PathBuf>,
@@ -127,7 +130,7 @@ impl Relays {
             node.config.disk.memory = memory.path().into();
             node.save()?;
         }
-        let mut host = Host::start(cluster.nodes, &options.pins.relay_cpus)?;
+        let mut host = Host::start(cluster.nodes, options.node_lab.as_deref(), &options.pins.relay_cpus)?;
         host.wait_until_ready()?;
         Ok(Relays { host, trunks, _memory: memory })
     }

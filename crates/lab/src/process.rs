@@ -13,14 +13,45 @@ pub struct Process(pub Child);
 #[derive(Debug, Clone, Default)]
 pub struct Usage {
     pub pid: u32,
-    /// User and system time of all its threads.
-    pub cpu_us: u64,
-    /// The same for each thread, by its id.
-    pub thread_cpu_us: BTreeMap<u32, u64>,
+    /// Of all its threads.
+    pub cpu: Cpu,
+    /// By their ids. The main thread's is the process's.
+    pub threads: BTreeMap<u32, Thread>,
+    /// How long the main thread has waited for a processor.
+    pub main_queued_us: u64,
     pub rss_kib: u64,
     /// How often one of its threads has gone to sleep, and so had to be woken.
     pub wake_ups: u64,
     pub disk_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Cpu {
+    pub user_us: u64,
+    pub kernel_us: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Thread {
+    pub cpu: Cpu,
+    pub writes_to_disk: bool,
+}
+
+impl Cpu {
+    pub fn total_us(self) -> u64 {
+        self.user_us + self.kernel_us
+    }
+
+    pub fn plus(self, more: Cpu) -> Cpu {
+        Cpu { user_us: self.user_us + more.user_us, kernel_us: self.kernel_us + more.kernel_us }
+    }
+
+    pub fn since(self, before: Cpu) -> Cpu {
+        Cpu {
+            user_us: self.user_us.saturating_sub(before.user_us),
+            kernel_us: self.kernel_us.saturating_sub(before.kernel_us),
+        }
+    }
 }
 
 impl Process {
@@ -68,27 +99,55 @@ fn field(stat: &str, number: usize) -> Result<u64> {
     Ok(fields.nth(number - 3).context("a short stat line")?.parse()?)
 }
 
-fn cpu_us(stat: &str) -> Result<u64> {
-    Ok((field(stat, 14)? + field(stat, 15)?) * 1_000_000 / rustix::param::clock_ticks_per_second())
+fn cpu(stat: &str) -> Result<Cpu> {
+    Ok(Cpu { user_us: ticks_us(field(stat, 14)?), kernel_us: ticks_us(field(stat, 15)?) })
+}
+
+fn ticks_us(ticks: u64) -> u64 {
+    ticks * 1_000_000 / rustix::param::clock_ticks_per_second()
+}
+
+fn word(file: impl AsRef<Path>, index: usize) -> Option<u64> {
+    std::fs::read_to_string(file).ok()?.split_whitespace().nth(index)?.parse().ok()
+}
+
+/// The processor time that a host has taken from this virtual machine.
+pub fn stolen_us() -> u64 {
+    word("/proc/stat", 8).map_or(0, ticks_us)
+}
+
+/// The packets for which this machine's UDP sockets on a port had no room.
+pub fn dropped_packets(port: u16) -> u64 {
+    let tables =
+        ["/proc/net/udp", "/proc/net/udp6"].map(|path| std::fs::read_to_string(path).unwrap_or_default());
+    let ending = format!(":{port:04X}");
+    let sockets = tables.iter().flat_map(|table| table.lines()).map(str::split_whitespace);
+    sockets
+        .filter_map(|mut words| {
+            words.nth(1).filter(|local| local.ends_with(&ending)).and(words.last()?.parse::<u64>().ok())
+        })
+        .sum()
 }
 
 fn usage(pid: u32) -> Result<Usage> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten().map(|thread| thread.path());
-    let threads: Vec<PathBuf> = threads.collect();
-    let thread_cpu_us = threads.iter().filter_map(|thread| {
-        let stat = std::fs::read_to_string(thread.join("stat")).ok()?;
-        Some((thread.file_name()?.to_str()?.parse().ok()?, cpu_us(&stat).ok()?))
+    let folders = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten().map(|thread| thread.path());
+    let folders: Vec<PathBuf> = folders.collect();
+    let threads = folders.iter().filter_map(|thread| {
+        let cpu = cpu(&std::fs::read_to_string(thread.join("stat")).ok()?).ok()?;
+        let writes_to_disk = count(thread.join("io"), "write_bytes:").is_some_and(|bytes| bytes > 0);
+        Some((thread.file_name()?.to_str()?.parse().ok()?, Thread { cpu, writes_to_disk }))
     });
     Ok(Usage {
         pid,
-        wake_ups: threads
+        wake_ups: folders
             .iter()
             .filter_map(|thread| count(thread.join("status"), "voluntary_ctxt_switches:"))
             .sum(),
         disk_bytes: count(format!("/proc/{pid}/io"), "write_bytes:").unwrap_or(0),
-        cpu_us: cpu_us(&stat)?,
-        thread_cpu_us: thread_cpu_us.collect(),
+        cpu: cpu(&stat)?,
+        threads: threads.collect(),
+        main_queued_us: word(format!("/proc/{pid}/schedstat"), 1).unwrap_or(0) / 1000,
         rss_kib: field(&stat, 24)? * rustix::param::page_size() as u64 / 1024,
     })
 }

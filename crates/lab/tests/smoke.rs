@@ -10,6 +10,7 @@ const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml")
 const COMPANY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/company.toml");
 const LIGHT_GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/light-guests.toml");
 const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
+const SLOW_NODE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/slow-node.toml");
 const LATE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late.toml");
 const LOST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lost.toml");
 
@@ -139,4 +140,21 @@ fn edits_that_are_still_on_their_way_are_late_and_fail_the_run() {
 #[test]
 fn edits_whose_only_two_relays_were_wiped_are_lost() {
     assert_eq!(fates(LOST), [0, 1, 0]);
+}
+
+#[test]
+fn the_report_names_the_slow_node_that_the_slowest_edits_waited_for() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(SLOW_NODE, scratch.path(), "run", &["--report=report.json"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+
+    let time = &json(&scratch.path().join("report.json"))["time"];
+    assert_eq!(time["slowest"]["nodes"][0]["node"], "tokyo-0", "{time:#}");
+    for pointer in
+        ["/limit_cores", "/finished_s/last", "/cores/computing", "/main_thread_percent/in_turn/half"]
+    {
+        assert!(time.pointer(pointer).and_then(Value::as_f64).expect(pointer) > 0.0, "{pointer}");
+    }
+    let table = lab_with("report.json", scratch.path(), "table", &[]);
+    assert!(String::from_utf8_lossy(&table.stdout).contains(" at tokyo-0 "), "{table:?}");
 }

@@ -37,6 +37,7 @@ fn edit(history: &mut GroupHistory, author: usize, at: Micros, epoch: u32, viewe
             epoch,
             at: at + 30_000,
             added: 0,
+            hindered: 0,
         });
     }
 }
@@ -55,6 +56,7 @@ pub fn honest() -> GroupHistory {
         seats: vec![seat; 3],
         changes: vec![removal],
         repeats_changes: false,
+        owners: None,
         rereading: None,
     };
     edit(&mut history, ALICE, 5 * SECOND, 1, &[BOB, CAROL]);
@@ -125,7 +127,8 @@ fn a_removed_writers_saved_edit_must_arrive_but_its_last_need_not_be_saved() {
 #[test]
 fn different_boards_and_invented_edits_are_caught() {
     assert_eq!(broken("", |history| history.seats[BOB].board = Some(Hash([9; 32]))), [Promise::SameBoard]);
-    let invented = Arrival { stream: stream(ALICE), sequences: 2..3, epoch: 2, at: 50 * SECOND, added: 0 };
+    let invented =
+        Arrival { stream: stream(ALICE), sequences: 2..3, epoch: 2, at: 50 * SECOND, added: 0, hindered: 0 };
     assert_eq!(
         broken("", |history| assert_eq!(history.seats[BOB].receive(invented), 1)),
         [Promise::SameBoard]
@@ -220,7 +223,8 @@ fn a_partition_excuses_only_devices_that_did_not_know_at_relays_that_could_not()
         broken(&split, |history| {
             history.seats[BOB].epochs[1].at = 29 * SECOND;
             for (seat, relay) in [(BOB, bobs), (CAROL, carols)] {
-                let stay = Stay { since: 0, relay: Some(RelayId::ALL[relay]), hears: Default::default() };
+                let stay =
+                    Stay { since: 0, relay: Some(RelayId::ALL[relay]), node: 0, hears: Default::default() };
                 history.seats[seat].stays.push(stay);
             }
             edit(history, BOB, made, 1, &[ALICE, CAROL]);

@@ -69,10 +69,12 @@ pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster
 
 impl Host {
     /// `cpus` has a list of processors for each relay. Its last also serves those that have none.
-    pub fn start(nodes: Vec<ClusterNode>, cpus: &[String]) -> Result<Host> {
+    /// `lab` is the program that runs the nodes, if not this one.
+    pub fn start(nodes: Vec<ClusterNode>, lab: Option<&Path>, cpus: &[String]) -> Result<Host> {
+        let lab = lab.map_or_else(std::env::current_exe, |lab| Ok(lab.into()))?;
         let nodes = nodes.into_iter().map(|node| {
             let own = cpus.get(node.id.relay.index()).or(cpus.last());
-            NodeProcess::start(node, own.cloned())
+            NodeProcess::start(node, lab.clone(), own.cloned())
         });
         Ok(Host { nodes: nodes.collect::<Result<_>>()? })
     }
@@ -125,19 +127,20 @@ impl Host {
                     if !is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe) {
                         let started = self.nodes.iter().filter(|process| fault.strikes(process.node.id));
                         repairs.extend(started.map(|process| {
-                            (at, process.node.id.relay, time_repair(process, clock, timeline.end))
+                            (at, process.node.clone(), time_repair(process, clock, timeline.end))
                         }));
                     }
                 }
             }
         }
         clock.block_until(timeline.end);
-        for (began, relay, repair) in repairs {
+        for (began, node, repair) in repairs {
             let Some(ended) = repair.join().expect("asking for a status does not panic") else { continue };
             let wait = if ended == NEVER { NEVER } else { ended - began };
-            timeline
-                .periods_at(began)
-                .for_each(|period| tally.periods[period].record(Wait::Repair, relay, wait));
+            for period in timeline.periods_at(began) {
+                tally.periods[period].record(Wait::Repair, node.id.relay, wait);
+                tally.periods[period].nodes.entry(node.name.clone()).or_default().repair = Some(wait);
+            }
         }
         for (process, taken) in self.nodes.iter().zip(readings) {
             let taken =
@@ -147,7 +150,7 @@ impl Host {
                 let usage = period.nodes.entry(process.node.name.clone()).or_default();
                 for (_, step) in bounds.iter().zip(&used).filter(|(start, _)| span.contains(start)) {
                     usage.add(step);
-                    (usage.rss_kib, usage.links) = (step.rss_kib, step.links);
+                    (usage.rss_kib, usage.links, usage.sessions) = (step.rss_kib, step.links, step.sessions);
                 }
             }
         }

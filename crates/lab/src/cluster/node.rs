@@ -1,6 +1,7 @@
 //! One node's process, and the faults that can be done to it.
 
 use std::fs::File;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use rustix::process::{Pid, Signal, kill_process};
@@ -8,7 +9,7 @@ use tessellate_node::cluster::ClusterNode;
 use tessellate_node::config::DiskFaults;
 
 use super::throttle::Throttle;
-use crate::process::{Process, Usage, pinned};
+use crate::process::{Cpu, Process, Usage, pinned};
 use crate::workload::{Fault, FaultKind};
 
 pub const FAULTS_FILE: &str = "disk-faults.toml";
@@ -18,6 +19,7 @@ const SLOW_SYNC_MS: u64 = 500;
 /// Killed when dropped.
 pub struct NodeProcess {
     pub node: ClusterNode,
+    lab: PathBuf,
     cpus: Option<String>,
     child: Option<Process>,
     disk: DiskFaults,
@@ -26,13 +28,13 @@ pub struct NodeProcess {
     shares: Vec<f64>,
     throttle: Option<Throttle>,
     /// Of the node's earlier processes.
-    past_cpu_us: u64,
+    past_cpu: Cpu,
 }
 
 impl NodeProcess {
-    pub fn start(node: ClusterNode, cpus: Option<String>) -> Result<NodeProcess> {
-        let (child, disk, is_paused, shares, throttle, past_cpu_us) = Default::default();
-        let mut process = NodeProcess { node, cpus, child, disk, is_paused, shares, throttle, past_cpu_us };
+    pub fn start(node: ClusterNode, lab: PathBuf, cpus: Option<String>) -> Result<NodeProcess> {
+        let (child, disk, is_paused, shares, throttle, past_cpu) = Default::default();
+        let mut process = NodeProcess { node, lab, cpus, child, disk, is_paused, shares, throttle, past_cpu };
         process.write_disk_faults()?;
         process.spawn()?;
         Ok(process)
@@ -82,14 +84,14 @@ impl NodeProcess {
 
     pub fn usage(&self) -> Usage {
         let now = self.child.as_ref().and_then(|child| child.usage().ok()).unwrap_or_default();
-        Usage { cpu_us: self.past_cpu_us + now.cpu_us, ..now }
+        Usage { cpu: self.past_cpu.plus(now.cpu), ..now }
     }
 
     /// Says, once, that the process ended although nobody killed it.
     pub fn take_crash(&mut self) -> Option<String> {
-        let cpu_us = self.usage().cpu_us;
+        let cpu = self.usage().cpu;
         let status = self.child.as_mut()?.0.try_wait().ok()??;
-        (self.child, self.past_cpu_us) = (None, cpu_us);
+        (self.child, self.past_cpu) = (None, cpu);
         let log = std::fs::read_to_string(self.node.dir.join(LOG_FILE)).unwrap_or_default();
         let lines: Vec<&str> = log.lines().collect();
         Some(format!(
@@ -102,7 +104,7 @@ impl NodeProcess {
     fn spawn(&mut self) -> Result<()> {
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(self.node.dir.join(LOG_FILE))?;
-            let mut command = pinned(std::env::current_exe()?, self.cpus.as_deref());
+            let mut command = pinned(&self.lab, self.cpus.as_deref());
             command.arg("node").arg(self.node.config_path()).stdout(log.try_clone()?).stderr(log);
             self.child = Some(Process::spawn(&mut command)?);
         }
@@ -126,7 +128,7 @@ impl NodeProcess {
     }
 
     fn kill(&mut self) {
-        self.past_cpu_us = self.usage().cpu_us;
+        self.past_cpu = self.usage().cpu;
         self.child = None;
     }
 

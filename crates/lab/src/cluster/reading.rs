@@ -7,12 +7,14 @@ use tessellate_node::{Report, TrunkReport};
 use tessellate_relay::Flows;
 
 use super::node::NodeProcess;
-use crate::process::Usage;
-use crate::report::tally::{Cost, NodeUsage};
+use crate::process::{self, Cpu, Usage};
+use crate::report::tally::{Cost, NodeUsage, Spent};
 
 /// A node's counters at one moment.
 pub struct Reading {
     usage: Usage,
+    stolen_us: u64,
+    dropped_packets: u64,
     /// `None` if the node was dead or paused.
     report: Option<Report>,
 }
@@ -21,7 +23,12 @@ impl Reading {
     /// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
     pub fn take(process: &NodeProcess) -> JoinHandle<Reading> {
         let (usage, node) = (process.usage(), process.node.clone());
-        thread::spawn(move || Reading { usage, report: node.report().ok() })
+        thread::spawn(move || Reading {
+            usage,
+            stolen_us: process::stolen_us(),
+            dropped_packets: process::dropped_packets(node.config.listen.trunks.port()),
+            report: node.report().ok(),
+        })
     }
 }
 
@@ -32,7 +39,9 @@ pub fn steps(readings: &[Reading]) -> Vec<NodeUsage> {
         last_report = pair[0].report.as_ref().or(last_report);
         let report = pair[1].report.as_ref();
         let said = report.map(|now| said_since(now, last_report.filter(|before| before.pid == now.pid)));
-        with_usage(said.unwrap_or_default(), &pair[1].usage, &pair[0].usage)
+        let mut used = with_usage(said.unwrap_or_default(), &pair[1].usage, &pair[0].usage);
+        used.spent_us.insert(Spent::Stolen, pair[1].stolen_us.saturating_sub(pair[0].stolen_us));
+        NodeUsage { dropped_packets: growth(pair[1].dropped_packets, Some(pair[0].dropped_packets)), ..used }
     });
     steps.collect()
 }
@@ -50,6 +59,9 @@ fn said_since(now: &Report, before: Option<&Report>) -> NodeUsage {
     };
     NodeUsage {
         links: now.trunks.len() as u64,
+        sessions: now.core.sessions as u64,
+        spent_us: [(Spent::Syncing, grown(|report| report.core.time_to_sync.sum.as_micros() as u64))].into(),
+        timed_syncs: grown(|report| report.core.time_to_sync.count()),
         busy_us: grown(|report| report.busy.as_micros() as u64),
         backfill_bytes: grown(|report| report.core.backfill_bytes),
         records_repaired: grown(|report| report.core.records_repaired),
@@ -79,10 +91,23 @@ fn with_usage(mut said: NodeUsage, now: &Usage, before: &Usage) -> NodeUsage {
         (Cost::DiskBytes, grown(|usage| usage.disk_bytes)),
         (Cost::WakeUps, grown(|usage| usage.wake_ups)),
     ]);
-    let threads = now.thread_cpu_us.iter();
-    let threads = threads.map(|(id, cpu_us)| (*id, growth(*cpu_us, before.thread_cpu_us.get(id).copied())));
-    let cpu_us = now.cpu_us.saturating_sub(before.cpu_us);
-    NodeUsage { cpu_us, rss_kib: now.rss_kib, thread_cpu_us: threads.collect(), ..said }
+    let of_thread = |id: &u32| {
+        let [now, before] =
+            [now, before].map(|usage| usage.threads.get(id).map_or(Cpu::default(), |it| it.cpu));
+        now.since(before)
+    };
+    let (whole, main) = (now.cpu.since(before.cpu), of_thread(&now.pid));
+    // The main thread writes only to the node's log.
+    let on_disk = now.threads.iter().filter(|(id, thread)| thread.writes_to_disk && **id != now.pid);
+    said.spent_us.extend([
+        (Spent::InKernel, whole.kernel_us),
+        (Spent::OnDisk, on_disk.map(|(id, _)| of_thread(id).kernel_us).sum()),
+        (Spent::MainComputing, main.user_us),
+        (Spent::MainInKernel, main.kernel_us),
+        (Spent::MainQueued, grown(|usage| usage.main_queued_us)),
+    ]);
+    let threads = now.threads.keys().map(|id| (*id, of_thread(id).total_us()));
+    NodeUsage { cpu_us: whole.total_us(), rss_kib: now.rss_kib, thread_cpu_us: threads.collect(), ..said }
 }
 
 /// A counter that has fallen has started again, as a trunk's does with each connection.

@@ -61,7 +61,7 @@ impl Counters {
 /// Lasts as long as the workload's phases.
 fn measure(workload: &Workload, servers: &Servers, counters: &Counters) -> Result<Figures> {
     let read = || {
-        let cpu_us = servers.total(|usage| usage.cpu_us)?;
+        let cpu_us = servers.total(|usage| usage.cpu.total_us())?;
         anyhow::Ok([counters.saved.load(Relaxed), counters.delivered.load(Relaxed), cpu_us])
     };
     let (mut totals, mut seconds) = ([0.0; 3], 0.0);

@@ -19,10 +19,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::Network;
-use super::added::{Added, WriteNumber};
+use super::added::{Added, Held, WriteNumber};
 use super::lane::{Lane, Path};
 use crate::alarm::Alarm;
-use crate::time::{self, Micros, RunClock};
+use crate::time::{self, RunClock};
 use crate::workload::Region;
 
 /// Bytes in flight each way, as a TCP window would bound them.
@@ -121,13 +121,14 @@ impl Access {
 
 impl TimedLane {
     /// The chunk that has come out, with what jitter and the alarm added to its way. If none has, the next wakes the task.
-    fn poll_arrived(&mut self, context: &mut Context) -> Option<(&[u8], Micros)> {
+    fn poll_arrived(&mut self, context: &mut Context) -> Option<(&[u8], Held)> {
         let (due, chunk) = self.lane.front()?;
         if due.at > Instant::now() {
             self.alarm.set(due.at, context);
             return None;
         }
-        Some((chunk, time::micros(due.at - due.without_jitter + self.alarm.lateness(due.at))))
+        let added = time::micros(due.at - due.without_jitter + self.alarm.lateness(due.at));
+        Some((chunk, Held { added, hindered: time::micros(due.hindered) }))
     }
 }
 
@@ -266,7 +267,8 @@ mod tests {
             stream.write_u8(1).await.unwrap();
             stream.read_u8().await.unwrap();
             let added = access.added();
-            let both_ways = added.to_write(added.last_write(relay).unwrap()) + added.to_last_read(relay);
+            let both_ways =
+                added.to_write(added.last_write(relay).unwrap()).added + added.to_last_read(relay).added;
             left.push(sent.elapsed() - time::duration(both_ways));
         }
         // Nothing is ever taken off the delay itself. A busy machine can only add to it.

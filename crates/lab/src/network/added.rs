@@ -12,29 +12,38 @@ use crate::time::Micros;
 /// Counts a device's writes, over all its connections.
 pub type WriteNumber = u32;
 
+/// For how long beyond its delay a link held some bytes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Held {
+    /// By the lab's jitter and timers.
+    pub added: Micros,
+    /// By losses and by the link's width.
+    pub hindered: Micros,
+}
+
 #[derive(Default)]
 pub struct Added {
-    to_last_read: [Micros; RELAYS],
+    to_last_read: [Held; RELAYS],
     last_write: [Option<WriteNumber>; RELAYS],
     /// Zero until the write has left the link.
-    to_writes: Vec<Micros>,
+    to_writes: Vec<Held>,
 }
 
 impl Added {
-    pub fn note_read(&mut self, relay: RelayId, added: Micros) {
+    pub fn note_read(&mut self, relay: RelayId, added: Held) {
         self.to_last_read[relay.index()] = added;
     }
 
     pub fn begin_write(&mut self, relay: RelayId) -> WriteNumber {
-        self.to_writes.push(0);
+        self.to_writes.push(Held::default());
         *self.last_write[relay.index()].insert(self.to_writes.len() as WriteNumber - 1)
     }
 
-    pub fn end_write(&mut self, write: WriteNumber, added: Micros) {
+    pub fn end_write(&mut self, write: WriteNumber, added: Held) {
         self.to_writes[write as usize] = added;
     }
 
-    pub fn to_last_read(&self, relay: RelayId) -> Micros {
+    pub fn to_last_read(&self, relay: RelayId) -> Held {
         self.to_last_read[relay.index()]
     }
 
@@ -42,7 +51,7 @@ impl Added {
         self.last_write[relay.index()]
     }
 
-    pub fn to_write(&self, write: WriteNumber) -> Micros {
+    pub fn to_write(&self, write: WriteNumber) -> Held {
         self.to_writes[write as usize]
     }
 }

@@ -48,10 +48,13 @@ pub struct Lane {
 pub struct Due {
     pub at: Instant,
     pub without_jitter: Instant,
+    /// How much of that is due to losses and to a narrow link.
+    pub hindered: Duration,
 }
 
 struct Chunk {
     bytes: Bytes,
+    pushed: Instant,
     sent: Instant,
     jitter: Duration,
     /// How often in a row its unluckiest segment is lost. Each loss takes as long to find as the first.
@@ -107,6 +110,7 @@ impl Lane {
         self.bytes += bytes.len();
         self.chunks.push_back(Chunk {
             bytes: Bytes::copy_from_slice(bytes),
+            pushed: now,
             sent,
             jitter,
             losses,
@@ -118,10 +122,12 @@ impl Lane {
     pub fn front(&self) -> Option<(Due, &[u8])> {
         let chunk = self.chunks.front()?;
         let without_jitter = chunk.sent + chunk.found_after * chunk.losses + self.path.delay;
-        let own = Due { at: without_jitter + chunk.jitter, without_jitter };
-        let last = self.last.unwrap_or(own);
-        let due = Due { at: own.at.max(last.at), without_jitter: without_jitter.max(last.without_jitter) };
-        Some((due, &chunk.bytes))
+        let at = without_jitter + chunk.jitter;
+        let (at, without_jitter) = self
+            .last
+            .map_or((at, without_jitter), |last| (at.max(last.at), without_jitter.max(last.without_jitter)));
+        let hindered = without_jitter - chunk.pushed - self.path.delay;
+        Some((Due { at, without_jitter, hindered }, &chunk.bytes))
     }
 
     /// Takes so many bytes off the next chunk, and returns whether those were its last.
@@ -186,7 +192,9 @@ mod tests {
     fn chunks_queue_behind_each_other_on_a_narrow_link() {
         let (mut lane, began) = (lane(Path { mbit_s: Some(0.008), ..Path::default() }), Instant::now());
         (0..3).for_each(|_| lane.push(began, &[0; 1000 - HEADER_BYTES]));
-        let seconds = drain(&mut lane).into_iter().map(|(due, _)| (due.at - began).as_secs_f64().round());
+        let dues = drain(&mut lane);
+        assert!(dues.iter().all(|(due, _)| due.hindered == due.at - began));
+        let seconds = dues.into_iter().map(|(due, _)| (due.at - began).as_secs_f64().round());
         assert!(seconds.eq([1.0, 2.0, 3.0]));
     }
 

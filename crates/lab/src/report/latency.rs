@@ -21,13 +21,17 @@ impl Latency {
         self.0.add(&other.0).expect("the histogram grows as needed");
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     pub fn ms_at(&self, quantile: f64) -> f64 {
         (self.0.value_at_quantile(quantile) as f64 / 10.0).round() / 100.0
     }
 
     pub fn summary(&self) -> Value {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| self.ms_at(quantile));
-        json!({ "count": self.0.len(), "p50": p50, "p99": p99, "p999": p999, "max": max })
+        json!({ "count": self.count(), "p50": p50, "p99": p99, "p999": p999, "max": max })
     }
 }
 

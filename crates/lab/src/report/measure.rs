@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tessellate_wire::Map;
+use tessellate_wire::ids::RELAYS;
 
+use super::slowest::{Cause, Journey, Step, place};
 use super::tally::{Count, PeriodTally, Wait};
 use crate::check::Group;
 use crate::history::{Arrival, GroupHistory, Outcome, Seat, Sent};
@@ -40,9 +42,9 @@ impl<'a> Measurer<'a> {
     pub fn add(&mut self, teams: &str, history: &GroupHistory) {
         let group = Group::new(history.seats.iter().collect(), &history.changes);
         for (device, seat) in history.seats.iter().enumerate() {
-            self.edits(&group, device, seat);
+            self.edits(&group, history.owners, device, seat);
             if seat.is_timed {
-                self.views(teams, &group, device, seat);
+                self.views(teams, &group, history.owners, device, seat);
                 self.cursors(&group, device, seat);
             }
             if let Some(span) = &seat.first_edit {
@@ -61,19 +63,22 @@ impl<'a> Measurer<'a> {
         }
     }
 
-    fn edits(&mut self, group: &Group, device: usize, seat: &Seat) {
+    fn edits(&mut self, group: &Group, owners: Option<[u16; RELAYS]>, device: usize, seat: &Seat) {
         let mut samples = Vec::new();
         for edit in seat.sent.values().flatten().filter(|edit| edit.due != NEVER) {
             self.record(Wait::GeneratorLag, seat.region, edit.due, edit.made);
             self.count(Count::EditsSaved, edit.saved);
+            if seat.absence_with(edit, edit.saved) == 0 && group.is_owed_saving(device, edit) {
+                self.note_end(edit.due..edit.saved, || {
+                    (Step::AuthorNode, place(seat.node_at(edit.made), owners))
+                });
+            }
             if seat.is_timed && (edit.saved != NEVER || group.is_owed_saving(device, edit)) {
                 // A removed author has its answer with the refusal, even if that is taken back later.
                 let refused = edit.refused.filter(|_| !group.is_owed_saving(device, edit));
                 let answered = refused.map_or(edit.saved, |at| edit.saved.min(at.get()));
-                let sample = self.sample(edit.due..answered, [seat; 2], |now| now.saved[seat.region.index()]);
                 let part = if edit.continues_drag { Wait::SavedRestExcess } else { Wait::SavedFirstExcess };
-                samples
-                    .push(Sample { part: Some(part), ..sample.of_edit(seat, edit, edit.added_to_receipt) });
+                samples.push(Sample { part: Some(part), ..self.saving(seat, edit, answered) });
             }
         }
         self.record_all([Wait::Saved, Wait::SavedExcess], seat, &mut samples);
@@ -82,7 +87,14 @@ impl<'a> Measurer<'a> {
         });
     }
 
-    fn views(&mut self, teams: &str, group: &Group, device: usize, seat: &Seat) {
+    fn views(
+        &mut self,
+        teams: &str,
+        group: &Group,
+        owners: Option<[u16; RELAYS]>,
+        device: usize,
+        seat: &Seat,
+    ) {
         let mut first_arrivals: Map<_, Vec<Option<&Arrival>>> = Map::default();
         for arrival in seat.arrivals.iter().flatten() {
             let (firsts, end) =
@@ -107,6 +119,11 @@ impl<'a> Measurer<'a> {
                     self.record_wait(Wait::SeenNearestExcess, seat.region, edit.due, nearest.excess());
                     let sample =
                         self.sample_between(edit.due..seen, writer, seat).of_edit(writer, edit, added);
+                    let network = self.network;
+                    self.explain(
+                        &sample,
+                        &Journey { network, owners, author: writer, viewer: seat, edit, arrival },
+                    );
                     let part = if edit.continues_drag { Wait::SeenRestExcess } else { Wait::SeenFirstExcess };
                     samples.push(Sample { part: Some(part), ..sample });
                 }
@@ -121,6 +138,26 @@ impl<'a> Measurer<'a> {
             let begun = samples.iter().filter(|sample| sample.due > 0 && span.contains(&sample.due));
             let latency = tally.seen_excess_by_teams.entry(teams.to_owned()).or_default();
             begun.filter_map(Sample::excess).for_each(|excess| latency.record(excess));
+        }
+    }
+
+    fn explain(&mut self, sample: &Sample, journey: &Journey) {
+        let (Some(excess), Journey { author, viewer, edit, .. }) = (sample.excess(), journey) else { return };
+        let cause = journey.cause(excess, self.saving(author, edit, edit.saved).excess().unwrap_or(0));
+        self.record_wait(Wait::SeenLimitExcess, viewer.region, sample.due, Some(journey.on_links()));
+        self.at(sample.due, |tally| tally.causes.record(&cause, excess));
+        if sample.absence == 0 {
+            self.note_end(sample.due..sample.ended, || cause.clone());
+        }
+    }
+
+    /// Keeps the wait that ends last in each period.
+    fn note_end(&mut self, wait: Span, cause: impl Fn() -> Cause) {
+        for period in self.timeline.periods_at(wait.start) {
+            let last = &mut self.periods[period].last;
+            if last.as_ref().is_none_or(|(ended, _)| *ended < wait.end) {
+                *last = Some((wait.end, cause()));
+            }
         }
     }
 
@@ -180,6 +217,11 @@ impl<'a> Measurer<'a> {
                 );
             }
         }
+    }
+
+    fn saving(&self, author: &Seat, edit: &Sent, answered: Micros) -> Sample {
+        let sample = self.sample(edit.due..answered, [author; 2], |now| now.saved[author.region.index()]);
+        sample.of_edit(author, edit, edit.added_to_receipt)
     }
 
     fn sample_between(&self, wait: Span, author: &Seat, viewer: &Seat) -> Sample {

@@ -2,7 +2,10 @@
 
 pub mod latency;
 pub mod measure;
+mod slowest;
+pub mod table;
 pub mod tally;
+mod time_spent;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -43,8 +46,9 @@ pub struct Report {
 impl Report {
     pub fn new(workload: &Workload, mut tally: Tally) -> Report {
         let (mut whole, mut seconds, mut phases) = (PeriodTally::default(), 0.0, Map::new());
-        for (phase, part) in workload.phases.iter().zip(&tally.periods) {
+        for (number, (phase, part)) in workload.phases.iter().zip(&tally.periods).enumerate() {
             let mut keys = figures(part, phase.seconds);
+            keys["number"] = json!(number);
             keys["violations"] = json!(tally.violations);
             phases.insert(phase.name.clone(), keys);
             if phase.measured {
@@ -68,14 +72,17 @@ impl Report {
             report[key] = json!(tally.boards.get(&fate).unwrap_or(&0));
         }
         report["void"] = json!(tally.void);
-        report["set_up_s"] = json!(round(tally.set_up_s));
+        report["set_up_s"] = json!(round(tally.set_up_s.values().copied().fold(0.0, f64::max)));
+        let set_ups =
+            tally.set_up_s.iter().map(|(index, seconds)| (time_spent::worker_name(*index), *seconds));
+        report["time"]["set_up_s"] = time_spent::spread(set_ups);
         report["phases"] = phases.into();
         report["trunk_added_ms"] = json!(tally.trunk_added_us.map(|micros| round(micros as f64 / 1e3)));
 
         let timeline = workload.timeline();
         let faults = timeline.faults.iter().map(|(span, fault)| {
             let [start_s, end_s] = [span.start, span.end].map(|at| time::duration(at).as_secs_f64());
-            json!({ "do": fault.kind, "relays": fault.relays, "node": fault.node, "start_s": start_s, "end_s": end_s })
+            json!({ "do": fault.kind, "relays": fault.relays, "node": fault.node, "share": fault.share, "start_s": start_s, "end_s": end_s })
         });
         report["faults"] = faults.collect();
         let rows =
@@ -195,6 +202,7 @@ fn figures(tally: &PeriodTally, seconds: f64) -> Value {
         "links": links.collect::<Map<_, _>>(),
         "teams": teams.collect::<Map<_, _>>(),
         "nodes": nodes.collect::<Map<_, _>>(),
+        "time": time_spent::figures(tally, seconds),
     });
     for wait in Wait::ALL {
         keys[wait.key()] = tally.latency(wait).summary();

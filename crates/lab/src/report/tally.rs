@@ -10,9 +10,10 @@ use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
 use super::latency::Latency;
+use super::slowest::{Cause, Causes};
 use crate::check::{Fate, Violation};
 use crate::plan::Share;
-use crate::time::Micros;
+use crate::time::{Micros, NEVER, Span};
 use crate::workload::{Region, Workload};
 
 const VERSION: u32 = 4;
@@ -32,7 +33,8 @@ pub struct Tally {
     pub boards: BTreeMap<Fate, usize>,
     /// Why the figures cannot be trusted.
     pub void: Vec<String>,
-    pub set_up_s: f64,
+    /// By the worker's index.
+    pub set_up_s: BTreeMap<usize, f64>,
     /// What the lab's jitter and timers added to a packet between relays, on average.
     pub trunk_added_us: Option<u64>,
     /// As in [`Timeline::periods`](crate::workload::Timeline::periods).
@@ -50,6 +52,24 @@ pub struct PeriodTally {
     pub longest_stall: Micros,
     pub longest_stall_by_link: BTreeMap<String, Micros>,
     pub nodes: BTreeMap<String, NodeUsage>,
+    /// Of the samples of `seen_excess_ms`.
+    pub causes: Causes,
+    /// When the last edit was saved or seen, until [`PeriodTally::sum_up_worker`] takes it.
+    #[serde(skip)]
+    pub last: Option<(Micros, Cause)>,
+    /// By their indexes.
+    pub workers: BTreeMap<usize, WorkerPeriod>,
+}
+
+/// What would be lost by adding a worker's figures to the others'.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WorkerPeriod {
+    /// For how long its last edit outlasted the period, and why.
+    pub last: Option<(Micros, Cause)>,
+    /// `None` if it had no timed device.
+    pub seen_p99_ms: Option<f64>,
+    pub lag_p99_ms: f64,
+    pub cpu_us_per_thread: u64,
 }
 
 /// Each is a key of the report, with `_ms` added.
@@ -65,6 +85,8 @@ pub enum Wait {
     SavedGrossExcess,
     /// What they added to a wait for an edit to be seen.
     LabAdded,
+    /// What losses and narrow links at the two devices added to it.
+    SeenLimitExcess,
     /// Over the path through the working relay nearest to each device.
     SeenNearestExcess,
     /// Of edits that stand alone or begin a drag, and of a drag's later frames.
@@ -108,7 +130,7 @@ pub enum Count {
     WorkerCpuUs,
 }
 
-/// CPU and bytes over a period; memory and links at its end.
+/// CPU and bytes over a period; memory, links and sessions at its end.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct NodeUsage {
     pub cpu_us: u64,
@@ -117,11 +139,35 @@ pub struct NodeUsage {
     pub thread_cpu_us: BTreeMap<u32, u64>,
     pub rss_kib: u64,
     pub links: u64,
+    pub sessions: u64,
+    pub spent_us: BTreeMap<Spent, u64>,
+    pub timed_syncs: u64,
+    /// For lack of room in the trunks' socket.
+    pub dropped_packets: u64,
+    /// How long it took to catch up, if it was started again in the period.
+    pub repair: Option<Micros>,
     pub backfill_bytes: u64,
     pub records_repaired: u64,
     pub costs: BTreeMap<Cost, u64>,
     pub to_devices: Flows,
     pub to_nodes: Flows,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Spent {
+    /// By all threads.
+    InKernel,
+    /// The part of that which the threads spent that write to the disk.
+    OnDisk,
+    MainComputing,
+    MainInKernel,
+    /// Ready to run, with no processor free.
+    MainQueued,
+    /// From a write until its sync, for the timed ones.
+    Syncing,
+    /// By the host, from all of the machine's processors.
+    Stolen,
 }
 
 /// Each is a key of the report's `per_edit`.
@@ -153,7 +199,7 @@ impl Tally {
             violation_count: 0,
             boards: BTreeMap::new(),
             void: Vec::new(),
-            set_up_s: 0.0,
+            set_up_s: BTreeMap::new(),
             trunk_added_us: None,
             periods: vec![PeriodTally::default(); workload.timeline().periods().count()],
         }
@@ -173,7 +219,7 @@ impl Tally {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("writing {}", path.display()))
+        tessellate_node::files::replace(path, &serde_json::to_vec(self)?)
     }
 
     pub fn add_violations(&mut self, violations: Vec<Violation>) {
@@ -191,7 +237,7 @@ impl Tally {
         self.add_violations(other.violations);
         other.boards.into_iter().for_each(|(fate, count)| *self.boards.entry(fate).or_default() += count);
         self.void.extend(other.void);
-        self.set_up_s = self.set_up_s.max(other.set_up_s);
+        self.set_up_s.extend(other.set_up_s);
         self.periods.iter_mut().zip(&other.periods).for_each(|(ours, theirs)| ours.add(theirs));
         Ok(())
     }
@@ -230,6 +276,20 @@ impl PeriodTally {
         all
     }
 
+    /// Once all of a worker's samples are in.
+    pub fn sum_up_worker(&mut self, index: usize, threads: usize, period: &Span) {
+        let seen = self.latency(Wait::SeenExcess);
+        let over = |ended: Micros| if ended == NEVER { NEVER } else { ended.saturating_sub(period.end) };
+        let worker = WorkerPeriod {
+            last: self.last.take().map(|(ended, cause)| (over(ended), cause)),
+            seen_p99_ms: (seen.count() > 0).then(|| seen.ms_at(0.99)),
+            lag_p99_ms: self.latency(Wait::GeneratorLag).ms_at(0.99),
+            cpu_us_per_thread: self.total(Count::WorkerCpuUs) / threads as u64,
+        };
+        self.workers.insert(index, worker);
+        self.causes.drop_quick_ones();
+    }
+
     /// Adds what another process measured at the same time.
     pub fn add(&mut self, other: &PeriodTally) {
         for (wait, regions) in &other.waits {
@@ -248,6 +308,13 @@ impl PeriodTally {
             waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
         }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
+        self.causes.add(&other.causes);
+        for (index, theirs) in &other.workers {
+            self.workers
+                .entry(*index)
+                .and_modify(|ours| ours.extend(theirs))
+                .or_insert_with(|| theirs.clone());
+        }
         self.note_stall(None, other.longest_stall);
         other.longest_stall_by_link.iter().for_each(|(link, stall)| self.note_stall(Some(link), *stall));
         other.nodes.iter().for_each(|(name, theirs)| self.nodes.entry(name.clone()).or_default().add(theirs));
@@ -263,7 +330,21 @@ impl PeriodTally {
     }
 }
 
+impl WorkerPeriod {
+    /// Adds a later phase, and keeps the worse waits.
+    fn extend(&mut self, later: &WorkerPeriod) {
+        self.last = self.last.take().max(later.last.clone());
+        self.seen_p99_ms = self.seen_p99_ms.into_iter().chain(later.seen_p99_ms).reduce(f64::max);
+        self.lag_p99_ms = self.lag_p99_ms.max(later.lag_p99_ms);
+        self.cpu_us_per_thread += later.cpu_us_per_thread;
+    }
+}
+
 impl NodeUsage {
+    pub fn spent(&self, on: Spent) -> u64 {
+        self.spent_us.get(&on).copied().unwrap_or(0)
+    }
+
     /// Flows add up, and sizes keep their peak.
     pub fn add(&mut self, more: &NodeUsage) {
         self.cpu_us += more.cpu_us;
@@ -278,6 +359,11 @@ impl NodeUsage {
         self.to_nodes.add(&more.to_nodes);
         self.rss_kib = self.rss_kib.max(more.rss_kib);
         self.links = self.links.max(more.links);
+        self.sessions = self.sessions.max(more.sessions);
+        more.spent_us.iter().for_each(|(on, micros)| *self.spent_us.entry(*on).or_default() += micros);
+        self.timed_syncs += more.timed_syncs;
+        self.dropped_packets += more.dropped_packets;
+        self.repair = self.repair.max(more.repair);
     }
 }
 
@@ -286,7 +372,7 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 22] = [
+    pub const ALL: [Wait; 23] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
@@ -294,6 +380,7 @@ impl Wait {
         Wait::SeenGrossExcess,
         Wait::SavedGrossExcess,
         Wait::LabAdded,
+        Wait::SeenLimitExcess,
         Wait::SeenNearestExcess,
         Wait::SeenFirstExcess,
         Wait::SeenRestExcess,

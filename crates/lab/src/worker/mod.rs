@@ -104,7 +104,7 @@ pub async fn work(
     };
     // Teams that are late join in when they can, and void the run.
     let _ = tokio::time::timeout(patience, set_up).await;
-    tally.set_up_s = began.elapsed().as_secs_f64();
+    tally.set_up_s.insert(share.index, began.elapsed().as_secs_f64());
     run.clock.start_at(match start {
         Start::At(unix_s) => unix_s,
         Start::Agreed(agree) => tokio::task::spawn_blocking(agree).await??,
@@ -134,6 +134,10 @@ pub async fn work(
                 tally.add_violations(vec![Violation::of_progress(group, detail)]);
             }
         }
+    }
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    for (span, period) in run.timeline.periods().zip(&mut tally.periods) {
+        period.sum_up_worker(share.index, threads, span);
     }
     let late = run.late_teams.load(Relaxed);
     tally.void.extend((late > 0).then(|| format!("worker {}: {late} teams were set up late", share.index)));

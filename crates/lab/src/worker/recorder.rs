@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::lock;
 use crate::history::{Arrival, CursorShown, Entered, Seat, Sent, Stay};
 use crate::network::access::Access;
+use crate::network::added::Held;
 use crate::time::{Micros, NEVER};
 
 /// A Yjs awareness update with a name, a colour and a place.
@@ -126,6 +127,7 @@ impl Recorder {
             Event::Sent { group, edits, .. } => {
                 let write = self.timed_relay().and_then(|relay| self.access.added().last_write(relay));
                 self.with_sent(board(group), edits.first.stream, sequences(edits), |edit| {
+                    edit.left = edit.left.min(now);
                     edit.write = edit.write.or(write).filter(|_| edit.saved == NEVER);
                 });
             }
@@ -144,7 +146,8 @@ impl Recorder {
             }
             Event::Presence { group, state, .. } => {
                 if let Some((author, moved)) = parse_cursor(state) {
-                    let shown = CursorShown { author, moved, at: now, added: self.added_to_last_read() };
+                    let shown =
+                        CursorShown { author, moved, at: now, added: self.added_to_last_read().added };
                     self.with_seat(board(group), |seat| seat.cursors_shown.push(shown));
                 }
             }
@@ -167,7 +170,9 @@ impl Recorder {
 
     /// Edits that came with a snapshot, or that the device merged while the board was closed.
     pub fn note_held(&self, board: BoardId, streams: &[Edits]) {
-        streams.iter().for_each(|edits| self.receive(board, edits, 0, self.access.clock.now(), 0));
+        streams
+            .iter()
+            .for_each(|edits| self.receive(board, edits, 0, self.access.clock.now(), Held::default()));
     }
 
     /// A board may be shown afresh after it has been read again, so no later event need name what it still holds.
@@ -183,31 +188,34 @@ impl Recorder {
         });
     }
 
-    fn receive(&self, board: BoardId, edits: &Edits, epoch: u64, at: Micros, added: Micros) {
+    fn receive(&self, board: BoardId, edits: &Edits, epoch: u64, at: Micros, held: Held) {
         let arrival = Arrival {
             stream: edits.first.stream,
             sequences: sequences(edits),
             epoch: epoch as u32,
             at,
-            added,
+            added: held.added,
+            hindered: held.hindered,
         };
         self.deliveries.fetch_add(self.with_seat(board, |seat| seat.receive(arrival)).into(), Relaxed);
     }
 
     fn saved(&self, board: BoardId, edits: &Edits, now: Micros) {
-        let added_to_receipt = self.added_to_last_read();
+        let receipt = self.added_to_last_read();
         self.with_sent(board, edits.first.stream, sequences(edits), |edit| {
             if edit.saved == NEVER {
                 self.unsaved.fetch_sub(1, Relaxed);
-                (edit.saved, edit.added_to_receipt) = (now, added_to_receipt);
-                edit.added += edit.write.take().map_or(0, |write| self.access.added().to_write(write));
+                let sent =
+                    edit.write.take().map(|write| self.access.added().to_write(write)).unwrap_or_default();
+                (edit.saved, edit.added, edit.hindered) = (now, edit.added + sent.added, sent.hindered);
+                (edit.added_to_receipt, edit.receipt_hindered) = (receipt.added, receipt.hindered);
             }
         });
         self.some_saved.notify_one();
     }
 
-    fn added_to_last_read(&self) -> Micros {
-        self.timed_relay().map_or(0, |relay| self.access.added().to_last_read(relay))
+    fn added_to_last_read(&self) -> Held {
+        self.timed_relay().map(|relay| self.access.added().to_last_read(relay)).unwrap_or_default()
     }
 
     /// The relay in use, if events can be matched with the bytes on its connection.
@@ -241,7 +249,8 @@ impl Recorder {
         };
         self.is_connected.store(node.is_some(), Relaxed);
         let mut record = self.record();
-        let stay = *record.stay.insert(Stay { since: now, relay: node.map(|node| node.relay), hears });
+        let (relay, number) = node.map(|node| (node.relay, node.number)).unzip();
+        let stay = *record.stay.insert(Stay { since: now, relay, node: number.unwrap_or(0), hears });
         record.seats.values_mut().for_each(|seat| seat.stays.push(stay));
         if std::mem::replace(&mut record.node, node) != node && node.is_some() {
             self.moves.fetch_add(1, Relaxed);

@@ -268,7 +268,16 @@ impl Team {
                 });
                 let name = format!("{}/{}/{}", self.class().name, self.plan.number, group.id);
                 let repeats_changes = self.class().one_group && group.id != self.groups[0].id;
-                GroupHistory { name, seats: seats.collect(), changes, repeats_changes, rereading: None }
+                let federation = &self.run.config.federation;
+                let owners = Some(RelayId::ALL.map(|relay| federation.owner(relay, group.id.shard()).number));
+                GroupHistory {
+                    name,
+                    seats: seats.collect(),
+                    changes,
+                    repeats_changes,
+                    owners,
+                    rereading: None,
+                }
             });
             return histories.collect();
         }
