@@ -1,7 +1,7 @@
 //! A lying relay: an honest core whose traffic is rewritten and forged with its key.
 
+use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use tessellate_group::EpochValue;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{
@@ -80,7 +80,7 @@ impl World {
     pub fn make_liar(&mut self, relay: RelayId, lies: &[Lie], chance: f64) {
         self.note(format_args!("FAULT {:?} tells {lies:?} with chance {chance}", Place::from(relay)));
         self.distrust(relay);
-        let (signer, rng) = (self.signer(relay).clone(), Rng::from_seed(self.rng.random()));
+        let (signer, rng) = (self.signer(relay).clone(), self.dice.next(("liar", relay)));
         let (sent, records, directories, misnamed, incarnations) = Default::default();
         let mut liar = Liar {
             signer,

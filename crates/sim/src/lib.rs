@@ -19,6 +19,7 @@
 //! Set `TESSELLATE_SIM_TRACE=1` to print every message, event and fault.
 
 mod checks;
+mod dice;
 mod forger;
 mod interceptor;
 mod liar;

@@ -18,8 +18,8 @@ mod work;
 
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
 use self::buckets::Buckets;
@@ -35,6 +35,7 @@ use self::starving::Starving;
 use self::theft::Thief;
 use self::upgrading::Upgrading;
 use self::work::Work;
+use crate::dice::Dice;
 use crate::{Setup, Skips, World, ms};
 
 const STEPS: usize = 60;
@@ -51,7 +52,8 @@ pub struct Outcome {
 
 /// Plays the seed, and panics if a promise breaks.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
-    let rng = &mut Rng::seed_from_u64(!seed);
+    let mut dice = Dice::new(seed);
+    let rng = &mut dice.next("setup");
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
@@ -66,15 +68,16 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
         if plan.absence_from == Some(step) {
-            work.begin_absence(&mut world, rng);
+            work.begin_absence(&mut world, &mut dice.next("absence"));
         }
-        faults.step(&mut world, rng);
-        work.step(&mut world, rng);
+        faults.step(&mut world, &mut dice.next("faults"));
+        work.step(&mut world, &mut dice.next("work"));
         buckets.step(&mut world);
         mischief.step(&mut world);
         upgrading.iter_mut().for_each(|upgrading| upgrading.step(&mut world));
         thief.iter_mut().for_each(|thief| thief.step(&mut world));
         forgery.iter_mut().for_each(|forgery| forgery.step(&mut world, work.groups[0]));
+        let rng = &mut dice.next("gap");
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
     world.note(format_args!("FAULT the faults end"));

@@ -1,6 +1,6 @@
 //! Runs in which operators move shards without regard to each other, while nodes restart and one disk is lost.
 
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 use tessellate_device::membership::Change;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
@@ -10,6 +10,7 @@ use super::faults::{Fault, Faults};
 use super::work::Work;
 use super::{Buckets, Plan, STEPS, build_world, pick, some};
 use crate::checks::PLAINTEXT;
+use crate::dice::Dice;
 use crate::{Dev, Fate, Message, World, ms};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,7 +39,8 @@ impl Moves {
 /// Plays the seed, and panics if a promise breaks. Returns the most relays that were moving shards at once.
 pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     use Fault::{Kill, KillMidStep, Partition, Pause, PowerOff, ShutDown, Weather};
-    let rng = &mut Rng::seed_from_u64(!seed);
+    let mut dice = Dice::new(seed);
+    let rng = &mut dice.next("setup");
     let faults = some(rng, &[Kill, KillMidStep, ShutDown, PowerOff, Pause, Partition, Weather], 0.5);
     let plan = Plan { faults, liar: None, ..Plan::of(seed) };
     let mut world = build_world(&plan, seed, is_tracing, rng);
@@ -55,16 +57,16 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
         });
     }
     for step in 0..STEPS {
-        faults.step(&mut world, rng);
+        faults.step(&mut world, &mut dice.next("faults"));
         buckets.step(&mut world);
-        operators.step(&mut world, rng, &work);
+        operators.step(&mut world, &mut dice.next("operators"), &work);
         if step == wipe_at {
             let node = pick(rng, &world.nodes());
             world.wipe(node);
             world.start(node);
         }
-        work.step(&mut world, rng);
-        world.run_for(ms(rng.random_range(0..400)));
+        work.step(&mut world, &mut dice.next("work"));
+        world.run_for(ms(dice.next("gap").random_range(0..400)));
     }
     world.note(format_args!("FAULT the faults end"));
     world.settle();

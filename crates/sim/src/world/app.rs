@@ -72,6 +72,7 @@ impl World {
         };
         let mut groups = Vec::new();
         while groups.len() < count {
+            self.reseed(device);
             let batch = (groups.len()..count).take(GROUPS_AT_ONCE).map(|_| self.act(device, create));
             let batch: Vec<GroupId> = batch.collect();
             self.run_until("the groups are created", |world| {
@@ -111,6 +112,7 @@ impl World {
         device: Dev,
         create: impl FnOnce(&mut SimDevice) -> Result<(GroupId, ChangeId), membership::Error>,
     ) -> (GroupId, ChangeId) {
+        self.reseed(device);
         let created = self.act(device, create);
         let (group, change) = created.expect("a device can create a group");
         self.open(device, group);
@@ -121,7 +123,7 @@ impl World {
     pub fn open(&mut self, device: Dev, board: impl NamesBoard) {
         let board = board.id();
         if self.handsets[device.0].boards.insert(board) {
-            let document = YrsDocument::new(self.rng.random());
+            let document = YrsDocument::new(self.dice.next(("document", device)).random());
             self.feed_device(device, |core| {
                 if !core.prepare_board(board) {
                     core.store_mut().finish_load();
@@ -212,7 +214,7 @@ impl World {
     ) -> Result<EditId, Error> {
         let board = board.id();
         self.device(device).check_writable(board)?;
-        let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
+        let (mark, place) = (self.checks.edits.next_mark(), self.dice.next(("mark", device)).random::<u32>());
         let is_in_blob = self.sends_edits_in_blobs && value.len() > tessellate_wire::limits::FRAGMENT_BYTES;
         let (edit, blob, update) = self.act(device, |core| {
             let ((), update) = core.document(board).expect("the board is open").edit(|transaction| {

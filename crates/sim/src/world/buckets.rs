@@ -99,14 +99,18 @@ impl World {
         bucket.calls += 1;
         let least = (bucket.delay + bucket.delay_per_call * bucket.calls).as_micros() as u64;
         bucket.longest_call = bucket.longest_call.max(Duration::from_micros(least));
-        self.schedule_in(least + 2_000..least + 60_000, Step::Bucket { node, life, job: Box::new(job) });
+        self.schedule_in(
+            "bucket",
+            least + 2_000..least + 60_000,
+            Step::Bucket { node, life, job: Box::new(job) },
+        );
     }
 
     /// A call has its effect even if its process has ended.
     pub(super) fn end_bucket_call(&mut self, node: NodeId, is_awaited: bool, job: BucketJob) {
         let bucket = self.buckets.get_mut(&node.relay).expect("the relay has a bucket");
-        let (does_fail, unix_s) =
-            (self.rng.random_bool(bucket.failing_share), START_UNIX_S + self.now.0 / 1_000_000);
+        let does_fail = self.dice.next_at(("bucket fails", node), self.now).random_bool(bucket.failing_share);
+        let unix_s = START_UNIX_S + self.now.0 / 1_000_000;
         bucket.calls -= 1;
         let does_fail = does_fail || bucket.stranded.contains(&node.number);
         let call = Call { bucket: RefCell::new(bucket), does_fail, unix_s, deleted: RefCell::default() };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use tessellate_device::membership::{self, Enrolment, RecoveryKey};
+use tessellate_device::membership::{self, Enrolment, Host as _, RecoveryKey};
 use tessellate_device::{Config, Device, Event, Output, YrsDocument};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{BoardId, DeviceId, RelayId, Time, UserId};
@@ -43,7 +43,7 @@ impl World {
 
     /// Starts a new user's first device, without waiting.
     pub fn add_user(&mut self) -> (Dev, RecoveryKey) {
-        let key = RecoveryKey::generate(&mut self.rng);
+        let key = RecoveryKey::generate(&mut self.dice.next("user"));
         (self.add_device(Enrolment::NewUser(key.clone())), key)
     }
 
@@ -54,6 +54,7 @@ impl World {
     }
 
     pub fn try_link_device(&mut self, device: Dev) -> Result<Dev, membership::Error> {
+        self.reseed(device);
         let code =
             self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)))?;
         Ok(self.add_device(Enrolment::Link(code)))
@@ -147,6 +148,12 @@ impl World {
         memchr::memmem::find(self.disk_history(device), text.as_bytes()).is_some()
     }
 
+    /// Before a device makes an id, which should not depend on how many timers it has drawn so far.
+    pub(super) fn reseed(&mut self, device: Dev) {
+        let rng = self.dice.next(("id", device));
+        self.act(device, |core| core.with_membership(|_, host| *host.rng() = rng));
+    }
+
     pub(super) fn feed_device<T>(
         &mut self,
         device: Dev,
@@ -186,7 +193,7 @@ impl World {
         let withheld: Vec<_> = core.withheld_events().cloned().map(Event::Membership).collect();
         self.checks.see_turn(device, core);
         if core.store_mut().end_turn() {
-            self.schedule_in(1_000..20_000, Step::DeviceLoad { device, life });
+            self.schedule_in("load", 1_000..20_000, Step::DeviceLoad { device, life });
         }
         let mut is_dying = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for output in outputs {
@@ -200,7 +207,7 @@ impl World {
                 Output::Close { connection } => self.send_up(device, connection, None),
                 Output::Sync => {
                     self.handsets[device.0].core.as_mut()?.store_mut().begin_sync();
-                    self.schedule_in(1_000..20_000, Step::DeviceSync { device, life });
+                    self.schedule_in("sync", 1_000..20_000, Step::DeviceSync { device, life });
                 }
             }
         }
@@ -254,6 +261,7 @@ impl World {
     fn config_of(&mut self, device: Dev) -> Config {
         let preferred_relay = self.handsets[device.0].preferred_relay;
         let release = self.start_release(device.into());
-        Config { preferred_relay, release, seed: self.rng.random(), ..self.device_config.clone() }
+        let seed = self.dice.next(("start", device)).random();
+        Config { preferred_relay, release, seed, ..self.device_config.clone() }
     }
 }

@@ -42,11 +42,12 @@ impl World {
     pub fn power_off(&mut self, place: impl Into<Place>) {
         for place in self.hosts_of(place) {
             self.stop(place, true);
+            let rng = &mut self.dice.next(("power", place));
             match place {
-                Place::Device(device) => self.handsets[device.0].disk.lose_power(&mut self.rng),
+                Place::Device(device) => self.handsets[device.0].disk.lose_power(rng),
                 Place::Node(node) => {
                     let machine = self.machines.get_mut(&node).expect("no such node");
-                    machine.disk.lose_power(&mut self.rng);
+                    machine.disk.lose_power(rng);
                     if machine.boot != Boot::First {
                         machine.boot = Boot::Unproven;
                     }
@@ -96,7 +97,7 @@ impl World {
             if self.is_running(place) {
                 continue;
             }
-            let monotonic_offset_us = self.rng.random_range(0..1 << 40);
+            let monotonic_offset_us = self.dice.next(("clock", place)).random_range(0..1 << 40);
             let host = self.host(place);
             (host.is_powered_off, host.monotonic_offset_us) = (false, monotonic_offset_us);
             match place {
@@ -141,7 +142,7 @@ impl World {
     /// Kills the nodes and empties their disks.
     pub fn wipe(&mut self, place: impl Into<Place>) {
         for node in self.nodes_of(place.into()) {
-            let blank = SimDisk::new(&mut self.rng);
+            let blank = SimDisk::new(&mut self.dice.next(("disk", node)));
             self.restore_disk(node, blank);
         }
     }
@@ -174,7 +175,8 @@ impl World {
     pub fn damage_disk(&mut self, node: NodeId) {
         self.kill(node);
         self.note(format_args!("FAULT a bit flips at {:?}", Place::from(node)));
-        self.machines.get_mut(&node).expect("no such node").disk.damage_log(&mut self.rng);
+        let rng = &mut self.dice.next(("damage", node));
+        self.machine(node).disk.damage_log(rng);
     }
 
     /// Makes each sync take this long. Zero ends it.

@@ -73,7 +73,7 @@ impl World {
         charter.sign_map(relay, &self.signers[relay.index()].secret);
         self.set_newest_charter(charter);
         for node in new.into_iter().map(|number| NodeId { relay, number: *number }) {
-            let machine = Machine::new(self.charter.clone(), Boot::Lost, &mut self.rng);
+            let machine = Machine::new(self.charter.clone(), Boot::Lost, &mut self.dice.next(("disk", node)));
             self.machines.insert(node, machine);
             self.start(node);
         }
@@ -97,10 +97,10 @@ impl World {
             self.set_newest_charter(newest);
             for node in self.nodes() {
                 let longest_us = if node.relay == signer.relay { 5_000 } else { 400_000 };
-                self.schedule_in(1_000..longest_us, Step::Map(node));
+                self.schedule_in("map", 1_000..longest_us, Step::Map(node));
             }
         }
-        self.schedule_in(0..1, Step::Map(signer));
+        self.schedule_in("map", 0..1, Step::Map(signer));
     }
 
     /// Signs a map that moves nothing, as one does that only changes a gateway.
@@ -114,7 +114,8 @@ impl World {
     /// Gives the relay a new key, which three others endorse. No running node knows until [`World::tell_map`].
     pub fn change_key(&mut self, seat: RelayId) {
         self.note(format_args!("FAULT {:?} changes its key", Place::from(seat)));
-        let (secret, charter) = (SecretKey::generate(&mut self.rng), Arc::make_mut(&mut self.charter));
+        let (secret, charter) =
+            (SecretKey::generate(&mut self.dice.next(("key", seat))), Arc::make_mut(&mut self.charter));
         let amendment = Amendment { follows: charter.federation.keys_hash(), seat, key: secret.public() };
         let endorse = |relay: RelayId| (relay, self.signers[relay.index()].secret.sign(&amendment));
         let endorsements = seat.others().take(3).map(endorse).collect();

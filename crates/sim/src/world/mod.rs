@@ -17,6 +17,7 @@ mod processor;
 mod releases;
 mod settle;
 mod sockets;
+mod tampering;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,28 +27,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 use tessellate_relay::{Boot, BucketJob, Job, Limits};
 use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::{
-    Charter, Clock, Features, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time,
-};
+use tessellate_wire::{Charter, Clock, Features, Federation, NodeId, RelayId, RelaySigner, SecretKey, Time};
 
 pub use self::app::{NamesBoard, nth_board};
 use self::devices::Handset;
 pub use self::devices::SimDevice;
 pub use self::line::{Traffic, time_for};
 use self::network::Network;
-pub use self::network::{Fate, Message, Packet, Weather};
+pub use self::network::{Message, Packet, Weather};
 pub use self::node_disk::Written;
 use self::nodes::Machine;
 pub use self::place::{Dev, Place};
 pub use self::releases::LATER_FEATURE;
 use self::sockets::{Direction, Socket};
+pub use self::tampering::Fate;
 use crate::checks::Checks;
+use crate::dice::{Dice, digest};
 
 pub struct World {
     founds_alone: bool,
@@ -55,7 +56,7 @@ pub struct World {
     pub founds_under_old_rules: bool,
     /// Whether new devices' stores take time to load a board, as the npm package's does.
     pub stores_load_slowly: bool,
-    pub(crate) rng: Rng,
+    pub(crate) dice: Dice,
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
     pub device_config: tessellate_device::Config,
@@ -151,6 +152,12 @@ pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
+/// With another, a script meets other delays, faults and keys.
+fn seed_offset() -> u64 {
+    let offset = std::env::var("TESSELLATE_SIM_SEED_OFFSET");
+    offset.map_or(0, |offset| offset.parse().expect("TESSELLATE_SIM_SEED_OFFSET is a number"))
+}
+
 impl Setup {
     /// For a seeded run, whose seed alone says what happens.
     pub fn seeded(seed: u64) -> Setup {
@@ -182,7 +189,8 @@ impl World {
 
     pub fn with(setup: Setup) -> World {
         tessellate_wire::crypto::signature_memo::start();
-        let mut rng = Rng::seed_from_u64(setup.seed);
+        let mut dice = Dice::new(digest((setup.seed, seed_offset())));
+        let mut rng = dice.next("keys");
         let signers =
             RelayId::ALL.map(|relay| RelaySigner { relay, key: 0, secret: SecretKey::generate(&mut rng) });
         let maker = SecretKey::generate(&mut rng);
@@ -218,10 +226,10 @@ impl World {
         let mut world = World {
             machines: federation
                 .nodes()
-                .map(|(id, _)| (id, Machine::new(charter.clone(), Boot::First, &mut rng)))
+                .map(|(id, _)| (id, Machine::new(charter.clone(), Boot::First, &mut dice.next(("disk", id)))))
                 .collect(),
             checks: Checks::new(federation.clone()),
-            rng,
+            dice,
             device_config,
             sends_edits_in_blobs: false,
             maker,
@@ -319,8 +327,8 @@ impl World {
         }
     }
 
-    fn take(&mut self, step: Step) {
-        let place = match &step {
+    fn place_of(&self, step: &Step) -> Place {
+        match step {
             Step::Turn(place) => *place,
             Step::PeerFrame { to: node, .. }
             | Step::TurnEnds { node, .. }
@@ -331,7 +339,11 @@ impl World {
             | Step::Job { node, .. } => Place::Node(*node),
             Step::Socket { socket, direction } => self.sockets[*socket].ends(*direction).1,
             Step::DeviceSync { device, .. } | Step::DeviceLoad { device, .. } => Place::Device(*device),
-        };
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        let place = self.place_of(&step);
         let host = self.host(place);
         if let Some(held) = &mut host.held {
             return held.push(step);
@@ -384,7 +396,9 @@ impl World {
 
     /// A turn comes a little late, so that several inputs can share it.
     fn wake(&mut self, place: Place, wait: Duration) {
-        let time = self.now + wait + self.jitter(10..300);
+        let due = self.now + wait;
+        let time =
+            due + Duration::from_micros(self.dice.fixed_at(("turn", place), due).random_range(10..300));
         let host = self.host(place);
         if host.next_turn.is_none_or(|next| time < next) {
             host.next_turn = Some(time);
@@ -397,13 +411,11 @@ impl World {
         self.agenda.insert((time, self.steps_scheduled), step);
     }
 
-    fn schedule_in(&mut self, microseconds: Range<u64>, step: Step) {
-        let time = self.now + self.jitter(microseconds);
-        self.schedule(time, step);
-    }
-
-    fn jitter(&mut self, microseconds: Range<u64>) -> Duration {
-        Duration::from_micros(self.rng.random_range(microseconds))
+    /// `what` names the delay among those of the step's place.
+    fn schedule_in(&mut self, what: &str, microseconds: Range<u64>, step: Step) {
+        let name = (what, self.place_of(&step));
+        let delay = Duration::from_micros(self.dice.next_at(name, self.now).random_range(microseconds));
+        self.schedule(self.now + delay, step);
     }
 
     fn host(&mut self, place: Place) -> &mut Host {

@@ -12,11 +12,12 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Time};
 
 use super::brief::Brief;
+use super::tampering::{Fate, Tamperer};
 use super::{Place, Step, World, ms};
 use crate::{Interceptor, Longhand};
 
 /// One message on its way. `from` and `to` are nodes or devices.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Packet {
     pub from: Place,
     pub to: Place,
@@ -30,18 +31,6 @@ pub enum Message {
     Peer(PeerMessage),
 }
 
-/// What a tamperer does with a packet, which it may also have changed.
-#[derive(Debug, Clone)]
-pub enum Fate {
-    Deliver,
-    Drop,
-    Duplicate,
-    /// Holds back the packet's frame, and on a device's socket all that follow it.
-    Delay(Duration),
-    /// Sends these packets instead, between any places.
-    Replace(Vec<Packet>),
-}
-
 /// The chance of each mishap, for each frame between nodes. A device's socket only straggles.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Weather {
@@ -51,8 +40,6 @@ pub struct Weather {
     pub straggling: f64,
 }
 
-type Tamperer = Box<dyn FnMut(&mut Packet) -> Fate>;
-
 #[derive(Default)]
 pub struct Network {
     /// Frames so far that were more than heartbeats.
@@ -60,7 +47,7 @@ pub struct Network {
     trunk_bytes: usize,
     device_bytes: usize,
     cuts: Vec<(Place, Place)>,
-    tamperers: Vec<Tamperer>,
+    pub(super) tamperers: Vec<Tamperer>,
     /// When the last frame of each ordered lane arrives.
     ordered_until: BTreeMap<(NodeId, NodeId), Time>,
 }
@@ -106,15 +93,6 @@ impl World {
     pub fn heal(&mut self) {
         self.note(format_args!("FAULT healed"));
         self.network.cuts.clear();
-    }
-
-    /// Shows every message to `tamperer` as it is sent, until [`World::stop_tampering`].
-    pub fn tamper(&mut self, tamperer: impl FnMut(&mut Packet) -> Fate + 'static) {
-        self.network.tamperers.push(Box::new(tamperer));
-    }
-
-    pub fn stop_tampering(&mut self) {
-        self.network.tamperers.clear();
     }
 
     /// Sends a packet past the tamperers. One to or from a device needs an open socket, or is dropped.
@@ -243,25 +221,27 @@ impl World {
     }
 
     pub(super) fn latency(&mut self, from: Place, to: Place) -> Duration {
+        let mut rng = self.dice.next_at(("delay", from, to), self.now);
         let region = |place| match place {
             Place::Device(device) => (self.handsets[device.0].region, 5),
             Place::Relay(relay) | Place::Node(NodeId { relay, .. }) => (relay.index(), 0),
         };
         let ((from, first_mile), (to, last_mile)) = (region(from), region(to));
-        let straggle =
-            if self.rng.random_bool(self.weather.straggling) { self.rng.random_range(16..23) } else { 10 };
-        ms(first_mile + ROUND_TRIP_MS[from][to] / 2 + last_mile) + self.jitter(100..1 << straggle)
+        let straggle = if rng.random_bool(self.weather.straggling) { rng.random_range(16..23) } else { 10 };
+        ms(first_mile + ROUND_TRIP_MS[from][to] / 2 + last_mile)
+            + Duration::from_micros(rng.random_range(100..1 << straggle))
     }
 
     fn carry(&mut self, from: NodeId, to: NodeId, lane: Lane, frame: Bytes, delay: Duration) {
         if frame.is_empty() || self.is_cut(from.into(), to.into()) {
             return;
         }
-        if self.rng.random_bool(self.weather.loss) {
+        let mut rng = self.dice.next_at(("mishap", from, to), self.now);
+        if rng.random_bool(self.weather.loss) {
             return self.note(format_args!("    lost"));
         }
         let is_ordered = lane == Lane::Sessions;
-        for _ in 0..1 + u8::from(!is_ordered && self.rng.random_bool(self.weather.duplication)) {
+        for _ in 0..1 + u8::from(!is_ordered && rng.random_bool(self.weather.duplication)) {
             let mut arrival = self.now + delay + self.latency(from.into(), to.into());
             if is_ordered {
                 let until = self.network.ordered_until.entry((from, to)).or_default();

@@ -85,8 +85,9 @@ impl World {
     }
 
     pub(super) fn start_node(&mut self, node: NodeId) {
-        let tail_bytes = 1 << self.rng.random_range(11..18);
-        let blank = SimDisk::new(&mut self.rng);
+        let rng = &mut self.dice.next(("start", node));
+        let tail_bytes = 1 << rng.random_range(11..18);
+        let blank = SimDisk::new(rng);
         let machine = self.machine(node);
         let recovered = SimStore::recover(machine.disk.clone(), tail_bytes);
         let store = recovered.or_else(|_| SimStore::recover(blank, tail_bytes)).expect("a blank disk opens");
@@ -112,7 +113,7 @@ impl World {
             signer,
             boot,
             limits: self.limits.clone(),
-            seed: self.rng.random(),
+            seed: rng.random(),
         };
         let clock = self.clock(node.into());
         let mut core = Box::new(Node::new(config, store, clock));
@@ -153,7 +154,7 @@ impl World {
                 Output::Peer { to, lane, frame, .. } => self.send_to_peer(node, to, lane, &frame),
                 Output::Bucket(job) => self.call_bucket(node, life, job),
                 Output::Job(job) => {
-                    self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) })
+                    self.schedule_in("job", 200..10_000, Step::Job { node, life, job: Box::new(job) })
                 }
             }
         }
@@ -176,7 +177,9 @@ impl World {
                 self.checks.see_synced(node, written);
                 self.feed_node(node, |core| core.handle_synced(ticket));
             }
-            None if self.rng.random_ratio(1, 4) => self.flush_later(node),
+            None if self.dice.next_at(("flush or not", node), self.now).random_ratio(1, 4) => {
+                self.flush_later(node)
+            }
             None => {}
         }
         self.resume_log(node);
@@ -190,7 +193,7 @@ impl World {
 
     fn flush_later(&mut self, node: NodeId) {
         let life = self.machine(node).host.life;
-        self.schedule_in(1_000..200_000, Step::Flush { node, life });
+        self.schedule_in("flush", 1_000..200_000, Step::Flush { node, life });
     }
 
     fn resume_log(&mut self, node: NodeId) {
@@ -199,7 +202,7 @@ impl World {
         if has_work && !std::mem::replace(&mut machine.is_log_busy, true) {
             // A write and a sync are a step each.
             let (life, least) = (machine.host.life, machine.sync_time.as_micros() as u64 / 2);
-            self.schedule_in(least + 100..least + 1_000, Step::Log { node, life });
+            self.schedule_in("log", least + 100..least + 1_000, Step::Log { node, life });
         }
     }
 }

@@ -70,14 +70,14 @@ impl World {
         if !self.host(from).has_later_release {
             return frame;
         }
-        let mut grown = Vec::new();
+        let (mut grown, mut rng) = (Vec::new(), self.dice.next_at(("further", from, to), self.now));
         for mut message in Message::decode_all(from, to, &frame) {
             let is_greeting = matches!(
                 message,
                 Message::ToDevice(ToDevice::Challenge { .. }) | Message::ToRelay(ToRelay::Hello(_))
             );
             // A gateway answers a device's further message, and bears only so many that are this short.
-            if !is_greeting && self.rng.random_ratio(1, if from.relay().is_some() { 3 } else { 20 }) {
+            if !is_greeting && rng.random_ratio(1, if from.relay().is_some() { 3 } else { 20 }) {
                 grown.extend(encode(&Bytes::from_static(FURTHER)));
             }
             match &mut message {

@@ -114,7 +114,7 @@ fn a_liar_cannot_pass_off_its_shorter_story_as_trimmed() {
 
 /// Release 0.5 stored the same cursor, and no row of rootless grafts.
 #[test]
-#[should_panic(expected = "it takes the graft's start for read")]
+#[should_panic(expected = "synced without the saved edit")]
 fn nor_can_it_to_a_device_that_believed_it_before_its_upgrade() {
     let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
     let (log, end) = liars_log_at(&mut world, 0, group);
@@ -126,7 +126,7 @@ fn nor_can_it_to_a_device_that_believed_it_before_its_upgrade() {
     world.kill(bob);
     world.forget_row(bob, [&b"Y"[..], &Topic::Board(group.first_board()).key(), &[0; 8]].concat());
     world.start(bob);
-    assert!(claimant_of_a_sync(&mut world, bob, group).is_some(), "it takes the graft's start for read");
+    assert!(claimant_of_a_sync(&mut world, bob, group).is_some(), "synced without the saved edit");
 }
 
 #[test]

@@ -593,9 +593,12 @@ fn a_seat_that_had_one_vote_before_a_revocation_is_taken_away_however_late_it_is
     world.destroy(ann);
     world.run_for(seconds(700));
 
+    // Bob's four promises must include relay 0's, which reports the vote.
+    world.pause(relay(4));
     world.stop_tampering();
     world.start(bob);
     world.run_until("the seat is given", |world| world.epoch(bob, group) > before);
+    world.resume(relay(4));
     assert!(is_seated(&mut world, bob, group, lost));
     world.run_for(seconds(30));
     assert!(!is_seated(&mut world, bob, group, lost));
