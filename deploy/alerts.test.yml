@@ -43,6 +43,10 @@ tests:
       - { series: 'tessellate_fsync_seconds_bucket{instance="calm",le="+Inf"}', values: 0+60x40 }
       - { series: 'tessellate_sync_wait_seconds{instance="worn"}', values: 0+60x40 }
       - { series: 'tessellate_sync_wait_seconds{instance="calm"}', values: 0+0x40 }
+      - { series: 'tessellate_flush_wait_seconds{instance="worn"}', values: 0+60x40 }
+      - { series: 'tessellate_flush_wait_seconds{instance="calm"}', values: 3+0x40 }
+      - { series: 'tessellate_index_runs{instance="worn"}', values: 60+1x40 }
+      - { series: 'tessellate_index_runs{instance="calm"}', values: 12+0x30 60+0x9 }
       - { series: 'tessellate_disk_headroom_bytes{instance="worn"}', values: 900-1x40 }
       - { series: 'tessellate_disk_headroom_bytes{instance="calm"}', values: 900+0x40 }
       - { series: 'tessellate_disk_size_bytes{instance="worn"}', values: 1000+0x40 }
@@ -64,6 +68,18 @@ tests:
           - exp_labels: { instance: worn, severity: page }
             exp_annotations:
               summary: The disk has not finished a sync for ten seconds.
+      - eval_time: 35m
+        alertname: TessellateStoreCannotFlush
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: page }
+            exp_annotations:
+              summary: The store has finished no flush for a minute, so the node will refuse edits. Check the disk.
+      - eval_time: 35m
+        alertname: TessellateCompactionIsBehind
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: warning }
+            exp_annotations:
+              summary: The store is written faster than it is compacted, which slows reads. Add a node or a faster disk.
       - eval_time: 35m
         alertname: TessellateDiskFillsUp
         exp_alerts:

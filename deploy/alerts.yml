@@ -98,6 +98,19 @@ groups:
         annotations:
           summary: The disk has not finished a sync for ten seconds.
 
+      - alert: TessellateStoreCannotFlush
+        expr: tessellate_flush_wait_seconds > 60
+        labels: { severity: page }
+        annotations:
+          summary: The store has finished no flush for a minute, so the node will refuse edits. Check the disk.
+
+      - alert: TessellateCompactionIsBehind
+        expr: tessellate_index_runs > 50
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The store is written faster than it is compacted, which slows reads. Add a node or a faster disk.
+
       - alert: TessellateDiskFillsUp
         expr: tessellate_disk_headroom_bytes < 0.1 * tessellate_disk_size_bytes or predict_linear(tessellate_disk_headroom_bytes[6h], 86400) < 0
         for: 30m

@@ -385,6 +385,8 @@ impl Driver {
             unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
             lacks_majority: lacks_majority(home, &core),
             stored_bytes: self.core.store_mut().table_bytes(),
+            flush_wait: self.core.store_mut().flush_wait(),
+            index_runs: self.core.store_mut().index_runs() as u64,
             disk_free_bytes: self.space.free_bytes,
             disk_headroom_bytes: self.space.headroom_bytes,
             disk_total_bytes: self.space.total_bytes,

@@ -44,6 +44,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ),
         ("retained_bytes", "What trims have dropped and is still kept, outside quotas.", core.retained_bytes),
         ("stored_bytes", "Size of the store's table.", report.stored_bytes),
+        ("index_runs", "Sorted runs that a read of the store may look into.", report.index_runs),
         ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
         ("disk_headroom_bytes", "Space left before the node refuses records.", report.disk_headroom_bytes),
         ("disk_size_bytes", "Size of the data disk.", report.disk_total_bytes),
@@ -76,6 +77,7 @@ fn describe_node(page: &mut Page, report: &Report) {
     let times = [
         ("uptime_seconds", "Time since the node started.", report.uptime),
         ("sync_wait_seconds", "How long a write has now been waiting for the disk.", core.sync_wait),
+        ("flush_wait_seconds", "How long the store has now been flushing its tail.", report.flush_wait),
         ("busy_seconds_total", "Time that the main thread spent working.", report.busy),
     ];
     states.into_iter().for_each(|(name, help, value)| page.single(name, help, value.into()));

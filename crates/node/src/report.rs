@@ -14,6 +14,9 @@ use tessellate_wire::{NodeId, Release, Shards};
 
 use crate::timers::ADMIN_TIMEOUT;
 
+/// The alert `TessellateStoreCannotFlush` has the same limit.
+const LONGEST_FLUSH: Duration = Duration::from_secs(60);
+
 /// Programs of other releases read it too, so a field keeps its name and its meaning, and a new one has a default.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
@@ -45,6 +48,12 @@ pub struct Report {
     #[serde(default)]
     pub lacks_majority: bool,
     pub stored_bytes: u64,
+    /// How long the store has now been moving its tail to the table.
+    #[serde(default)]
+    pub flush_wait: Duration,
+    /// How many sorted runs a read of the store may have to look into.
+    #[serde(default)]
+    pub index_runs: u64,
     pub disk_free_bytes: u64,
     /// What can still be used before the node refuses records.
     #[serde(default)]
@@ -162,6 +171,11 @@ impl Report {
 
     pub fn is_voting(&self) -> bool {
         self.is_alive() && self.core.can_vote
+    }
+
+    /// It still saves edits, until its memory for them is full.
+    pub fn is_flush_stuck(&self) -> bool {
+        self.flush_wait > LONGEST_FLUSH
     }
 
     /// Whether edits are saved and changes decided through it.

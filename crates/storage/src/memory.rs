@@ -64,8 +64,9 @@ impl Store for MemoryStore {
         .collect()
     }
 
-    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
-        self.topics.range(from.to_vec()..).filter_map(|(key, _)| Topic::from_key(key)).take(limit).collect()
+    fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Vec<Topic> {
+        let within = self.topics.range(keys.start.to_vec()..).take_while(|(key, _)| &key[..] < keys.end);
+        within.filter_map(|(key, _)| Topic::from_key(key)).take(limit).collect()
     }
 
     fn append(&mut self, topic: &Topic, run: &Run, head: Head) {

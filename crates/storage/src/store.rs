@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tessellate_wire::Topic;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::{Shard, Topic, TopicKey};
 
 /// Names everything written before one call of [`Store::commit`]. Tickets rise.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,8 +39,20 @@ pub trait Store {
     }
 
     fn logs(&self, topic: &Topic) -> Vec<LogSpan>;
-    /// The first `limit` topics that have a log and whose [`Topic::key`] is at least `from`, in key order.
-    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic>;
+    /// The first `limit` topics that have a log and whose [`Topic::key`] is in the range, in key order.
+    /// Like [`Store::scan`], it walks over all that was lately removed on its way, so keep the range narrow.
+    fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Vec<Topic>;
+    /// The same, up to the last topic of all.
+    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
+        self.topics_in(from..&[u8::MAX; TopicKey::MAX_BYTES], limit)
+    }
+    /// The same, in the shards before `end_shard`.
+    fn topics_before(&self, from: &[u8], end_shard: u16, limit: usize) -> Vec<Topic> {
+        match end_shard {
+            SHARDS => self.topics(from, limit),
+            _ => self.topics_in(from..&Shard(end_shard).first_key(), limit),
+        }
+    }
     /// `run.after` is the log's head, and `head` is the head after the run. A run that does not continue the
     /// log's recent ones stops the node before anything is written.
     fn append(&mut self, topic: &Topic, run: &Run, head: Head);

@@ -228,6 +228,8 @@ fn compare_reads(rng: &mut Rng, model: &MemoryStore, store: &dyn Store) {
     assert_eq!(store.get(&from), model.get(&from));
     assert_eq!(store.scan(&from..&to, limit), model.scan(&from..&to, limit));
     assert_eq!(store.topics(&topic.key(), limit), model.topics(&topic.key(), limit));
+    let (first, end) = (topic.key(), pick_log(rng).0.key());
+    assert_eq!(store.topics_in(&first[..]..&end[..], limit), model.topics_in(&first[..]..&end[..], limit));
     let spans = model.logs(&topic);
     assert_eq!(store.logs(&topic), spans);
     let end = spans.iter().find(|span| span.log == log).map_or(0, |span| span.head.position);

@@ -39,7 +39,8 @@ impl<S: Store> Owner<S> {
         let known = Shards::from_iter([&self.kept_shards(), &self.shared.cx.shards, &self.shedding.released]);
         for shards in (&Shards::all() - &known).ranges() {
             let from = Shard(shards.start).first_key();
-            let topic = self.shared.store.topics(&from, 1).pop().map(|topic| topic.shard());
+            let topic =
+                self.shared.store.topics_before(&from, shards.end, 1).pop().map(|topic| topic.shard());
             self.shared.with_epochs(|epochs, host| {
                 let group = epochs.groups(host, &from, 1).pop().map(|group| group.shard());
                 if topic.into_iter().chain(group).any(|shard| shards.contains(&shard.0)) {

@@ -57,9 +57,9 @@ impl<S: Store> Owner<S> {
 
 /// It stops counting once they are not few.
 fn count_few_topics(store: &impl Store, shards: &Shards) -> usize {
-    let topics = shards.ranges().iter().flat_map(|range| {
-        let topics = store.topics(&Shard(range.start).first_key(), FEW_TOPICS);
-        topics.into_iter().filter(|topic| range.contains(&topic.shard().0))
-    });
+    let topics = shards
+        .ranges()
+        .iter()
+        .flat_map(|range| store.topics_before(&Shard(range.start).first_key(), range.end, FEW_TOPICS));
     topics.take(FEW_TOPICS).count()
 }

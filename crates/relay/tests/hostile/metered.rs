@@ -80,9 +80,9 @@ impl Store for Metered {
         logs
     }
 
-    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
+    fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Vec<Topic> {
         self.count(LISTING_BYTES);
-        self.0.topics(from, limit)
+        self.0.topics_in(keys, limit)
     }
 
     fn append(&mut self, topic: &Topic, run: &Run, head: Head) {

@@ -81,8 +81,8 @@ impl Store for WatchedStore {
         self.inner.logs(topic)
     }
 
-    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
-        self.inner.topics(from, limit)
+    fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Vec<Topic> {
+        self.inner.topics_in(keys, limit)
     }
 
     /// The engine takes the caller's word for both heads, so they are checked here.

@@ -6,23 +6,29 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{SeqNo, Tree};
 
+use super::Options;
+use super::compactor::Compactor;
 use crate::engine::backend::{Failure, Outcome, Sink};
 
+/// Fields drop in order.
 pub struct Index {
+    pub compactor: Compactor,
     keyspace: Keyspace,
-    database: Database,
+    _database: Database,
 }
 
 /// The tree as it was at one moment. It holds closures because the library does not export their types.
 pub struct Version {
+    pub bytes: u64,
+    /// How many sorted runs a read may have to look into.
+    pub runs: usize,
     pub get: Getter,
     pub range: Box<dyn Fn(Range<Vec<u8>>) -> Entries + Send + Sync>,
 }
@@ -30,19 +36,14 @@ pub struct Version {
 type Getter = Box<dyn Fn(&[u8]) -> Outcome<Option<Slice>> + Send + Sync>;
 type Entries = Box<dyn Iterator<Item = Outcome<(Slice, Slice)>>>;
 
-/// Ingestion has no brake of its own, and every run that awaits compaction slows reads.
-const MAX_UNCOMPACTED_TABLES: usize = 24;
-/// lsm-tree stores a level's number of runs in one byte, and does not check that it fits.
-const MAX_UNCOMPACTED_RUNS: usize = 200;
-const UNUSED_KEY: &str = "z";
-
 impl Index {
-    pub fn open(dir: &Path, cache_bytes: u64) -> Outcome<Index> {
-        let builder = Database::builder(dir).cache_size(cache_bytes).max_cached_files(Some(256));
-        // With more workers, the first spins while it passes compactions on to the others.
-        let database = builder.worker_threads(1).open()?;
+    pub fn open(dir: &Path, options: &Options) -> Outcome<Index> {
+        let builder = Database::builder(dir).cache_size(options.cache_bytes).max_cached_files(Some(256));
+        // Workers would only compact. Ingestion does not block once their queue is full.
+        let database = builder.worker_threads_unchecked(0).open()?;
         let keyspace = database.keyspace("index", || {
-            let compaction = Leveled::default().with_l0_threshold(8).with_table_target_size(16 << 20);
+            let compaction =
+                Leveled::default().with_l0_threshold(8).with_table_target_size(options.index_file_bytes);
             KeyspaceCreateOptions::default()
                 // Every flush spans all keys, so merging fewer times, in smaller levels, halves the cost.
                 .compaction_strategy(Arc::new(compaction))
@@ -52,7 +53,7 @@ impl Index {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         })?;
-        Ok(Index { keyspace, database })
+        Ok(Index { compactor: Compactor::start(keyspace.clone())?, keyspace, _database: database })
     }
 
     /// Data enters only by ingestion, so a version's files are all there is to read.
@@ -62,6 +63,8 @@ impl Index {
             let whole = tree.get_version_history_lock().latest_version();
             (tree.current_version(), whole)
         };
+        let bytes = files.iter_levels().map(|level| level.size()).sum();
+        let runs = files.iter_levels().map(|level| level.run_count()).sum();
         let get = move |key: &[u8]| {
             let (hash, runs) = (Bloom::get_hash(key), files.iter_levels().flat_map(|level| level.iter()));
             for file in runs.filter_map(|run| run.get_for_key(key)) {
@@ -75,47 +78,19 @@ impl Index {
             let entries = Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None);
             Box::new(entries.map(|entry| Ok(entry.map(|entry| (entry.key.user_key, entry.value))?)))
         };
-        Version { get: Box::new(get), range: Box::new(range) }
+        Version { bytes, runs, get: Box::new(get), range: Box::new(range) }
     }
 
+    /// Call [`Compactor::await_room`] first.
     pub fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
-        self.check_compactor()?;
-        while self.keyspace.tree.l0_run_count() >= MAX_UNCOMPACTED_RUNS {
-            std::thread::sleep(Duration::from_millis(10));
-            self.check_compactor()?;
-        }
         let mut ingestion = self.keyspace.start_ingestion()?;
         fill(&mut |key, value| match value {
             Some(value) => Ok(ingestion.write(key, value)?),
             None => Ok(ingestion.write_tombstone(key)?),
         })?;
-        Ok(ingestion.finish()?)
-    }
-
-    /// Fails if an error has ended fjall's worker. Ingestion does not look for that.
-    pub fn check_compactor(&self) -> Outcome<()> {
-        Ok(self.database.persist(PersistMode::Buffer)?)
-    }
-
-    pub fn disk_bytes(&self) -> u64 {
-        self.keyspace.disk_space()
-    }
-
-    pub fn is_compaction_behind(&self) -> bool {
-        self.keyspace.l0_table_count() > MAX_UNCOMPACTED_TABLES
-    }
-
-    /// Rewrites the tree without what was deleted.
-    pub fn compact(&self) -> Outcome<()> {
-        self.note_progress()?;
-        self.keyspace.major_compact()?;
-        self.note_progress()
-    }
-
-    /// fjall lets go of old entries and files only as later writes come, so make one.
-    fn note_progress(&self) -> Outcome<()> {
-        self.keyspace.remove(UNUSED_KEY)?;
-        Ok(self.keyspace.rotate_memtable_and_wait()?)
+        ingestion.finish()?;
+        self.compactor.wake();
+        Ok(())
     }
 }
 

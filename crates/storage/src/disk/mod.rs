@@ -4,6 +4,7 @@
 //! damaged is moved to `damaged/`. While that is there, later ones replace each other in `damaged-again/`.
 
 mod appender;
+mod compactor;
 mod direct;
 mod files;
 mod gauge;
@@ -43,6 +44,8 @@ pub struct Options {
     /// A smaller tail is flushed at this age.
     pub tail_age: Duration,
     pub cache_bytes: u64,
+    /// The size of the index's files, and so of its levels. A store keeps what it was made with.
+    pub index_file_bytes: u64,
     pub max_unsynced_bytes: usize,
     /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.
     pub scrub_bytes_per_s: u64,
@@ -145,6 +148,16 @@ impl DiskStore {
         self.backend.table().disk_bytes()
     }
 
+    /// How long the present flush has taken so far. It usually needs a few seconds.
+    pub fn flush_wait(&self) -> Duration {
+        self.backend.flush_wait()
+    }
+
+    /// How many sorted runs a read may have to look into. It stays under about 16 while compaction keeps up.
+    pub fn index_runs(&self) -> usize {
+        self.backend.table().index_runs()
+    }
+
     pub fn write_gauge(&self) -> WriteGauge {
         self.backend.table().gauge.clone()
     }
@@ -168,6 +181,7 @@ impl Default for Options {
             tail_bytes: 128 << 20,
             tail_age: Duration::from_secs(10),
             cache_bytes: 32 << 20,
+            index_file_bytes: 16 << 20,
             max_unsynced_bytes: 16 << 20,
             scrub_bytes_per_s: 16 << 20,
             scrub_interval: Duration::from_secs(6 * 3600),
@@ -216,7 +230,7 @@ fn open_table(home: &Path, options: &Options) -> Outcome<DiskTable> {
     }
     // A disk with no room for the note may still open.
     _ = File::create(&note);
-    let opened = std::panic::catch_unwind(|| DiskTable::open(&table, options.cache_bytes));
+    let opened = std::panic::catch_unwind(|| DiskTable::open(&table, options));
     _ = fs::remove_file(&note);
     let opened = opened.unwrap_or_else(|_| Err(Failure::Io("the index does not open".into())));
     opened.or_else(|failure| inspection::check_tables(&index).and(Err(failure)))
@@ -238,7 +252,7 @@ fn create(home: &Path, options: &Options) -> Outcome<(DiskTable, Recovered<Files
     let note = home.with_file_name(MAKING_NOTE);
     File::create(&note)?;
     File::open(note.parent().unwrap_or(home))?.sync_all()?;
-    let table = DiskTable::open(&home.join("table"), options.cache_bytes)?;
+    let table = DiskTable::open(&home.join("table"), options)?;
     let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
     flush(&table, &Tail::default(), checkpoint, &mut Default::default())?;
     let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;

@@ -12,6 +12,7 @@ use fjall::Slice;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{Map, codec};
 
+use super::Options;
 use super::gauge::{WriteGauge, WriteLoad};
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
@@ -63,8 +64,8 @@ enum Value<'a> {
 }
 
 impl DiskTable {
-    pub fn open(dir: &Path, cache_bytes: u64) -> Outcome<DiskTable> {
-        let (index, heap_dir) = (Index::open(&dir.join(INDEX), cache_bytes)?, dir.join("heap"));
+    pub fn open(dir: &Path, options: &Options) -> Outcome<DiskTable> {
+        let (index, heap_dir) = (Index::open(&dir.join(INDEX), options)?, dir.join("heap"));
         let writer = HeapWriter::open(heap_dir.clone())?;
         // Their folders' names are durable only once this one is synced.
         std::fs::File::open(dir)?.sync_all()?;
@@ -81,7 +82,16 @@ impl DiskTable {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.index.disk_bytes() + self.heap_bytes()
+        self.index_bytes() + self.heap_bytes()
+    }
+
+    /// As readers see it. Asking the tree would wait while that syncs.
+    pub fn index_bytes(&self) -> u64 {
+        lock(&self.current).version.bytes
+    }
+
+    pub fn index_runs(&self) -> usize {
+        lock(&self.current).version.runs
     }
 
     pub fn heap_bytes(&self) -> u64 {
@@ -161,6 +171,8 @@ impl DiskTable {
     }
 
     fn move_values(&self, values: &[(Slice, Place)]) -> Outcome<()> {
+        // Nothing waits for this work, so it must not be what puts compaction behind.
+        self.index.compactor.let_catch_up(Duration::MAX)?;
         self.ingest(|sink| {
             let version = self.reader().version;
             for (key, place) in values {
@@ -228,6 +240,8 @@ impl Table for DiskTable {
     }
 
     fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
+        // Outside the lock, so that the files which compaction replaces meanwhile are deleted.
+        self.index.compactor.await_room()?;
         let (mut heap, mut stored) = (lock(&self.writer), Vec::new());
         let is_flood = self.gauge.load() == WriteLoad::Flood;
         self.index.ingest(|index| {

@@ -23,6 +23,8 @@ use crate::{Engine, Ticket};
 
 /// Reading back the spans of so few is cheap.
 const FEW_TOPICS: usize = 256;
+/// For each flush, so that a long compaction slows writers and does not stop them.
+const LONGEST_BRAKE: Duration = Duration::from_secs(1);
 
 /// Fields drop in order: closing the channels ends the threads, and the lock goes last.
 pub struct Threads {
@@ -32,6 +34,7 @@ pub struct Threads {
     shared: Arc<Shared>,
     /// When the active tail was first seen to hold something.
     tail_began: Option<Instant>,
+    sealed_at: Instant,
     _lock: File,
 }
 
@@ -89,7 +92,15 @@ impl Threads {
             shared.spawn("store-upkeep", move |shared| upkeep::run(shared, freed)),
         ]);
         Engine::new(
-            Threads { to_writer, to_flusher, _joiner, shared, tail_began: None, _lock: lock },
+            Threads {
+                to_writer,
+                to_flusher,
+                _joiner,
+                shared,
+                tail_began: None,
+                sealed_at: Instant::now(),
+                _lock: lock,
+            },
             sealed,
             active,
         )
@@ -100,6 +111,10 @@ impl Threads {
         let options = &self.shared.options;
         let unsynced = self.shared.unsynced_bytes.load(Relaxed).saturating_sub(options.max_unsynced_bytes);
         unsynced.max(tail_bytes.saturating_sub(options.backlog_bytes()))
+    }
+
+    pub(super) fn flush_wait(&self) -> Duration {
+        if self.is_flushed() { Duration::ZERO } else { self.sealed_at.elapsed() }
     }
 
     pub(super) fn scrubs_finished(&self) -> u64 {
@@ -120,7 +135,7 @@ impl Backend for Threads {
             Work::Commit(_, bytes) => _ = self.shared.unsynced_bytes.fetch_add(bytes.len(), Relaxed),
             Work::Seal(_) => {
                 self.shared.is_flushing.store(true, Release);
-                self.tail_began = None;
+                (self.tail_began, self.sealed_at) = (None, Instant::now());
             }
         }
         _ = self.to_writer.send(work);
@@ -171,7 +186,7 @@ impl Shared {
             // Without the note, the damage is just found again.
             _ = write_durably(&self.home, DAMAGE_NOTE, reason);
         } else {
-            // fjall does not say why its worker failed, and a damaged table would fail it at every start.
+            // A damaged table would fail compaction at every start.
             _ = File::create(self.home.join(SUSPECT_NOTE));
         }
         if !self.has_failed.swap(true, Relaxed) {
@@ -237,7 +252,7 @@ impl Shared {
         for item in work {
             match item {
                 FlushWork::Flush(tail, checkpoint) => {
-                    self.await_compaction();
+                    self.table.index.compactor.let_catch_up(LONGEST_BRAKE)?;
                     // A tail that did not fill up in its time leaves time to spare.
                     let is_full = tail.bytes() >= self.options.tail_bytes;
                     self.table.write_gently_for(if is_full {
@@ -265,13 +280,6 @@ impl Shared {
             }
         }
         Ok(())
-    }
-
-    /// Waits for at most a second, so a long compaction slows writers and does not stop them.
-    fn await_compaction(&self) {
-        for _ in (0..100).take_while(|_| self.table.index.is_compaction_behind()) {
-            std::thread::sleep(Duration::from_millis(10));
-        }
     }
 }
 

@@ -39,7 +39,7 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => table.refresh(),
         }
-        table.index.check_compactor()?;
+        table.index.compactor.check()?;
         let mut is_index_sparse = false;
         if Instant::now() >= next_scrub {
             cursor = scrub(table, cursor, step_bytes)?;
@@ -48,8 +48,8 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
                 next_scrub = Instant::now() + options.scrub_interval;
                 // For what died before the start, was not counted, or found no room to move.
                 is_search_due = table.heap_bytes() > LEAST_SEARCHED_BYTES;
-                is_index_sparse = table.index.disk_bytes() > LEAST_SEARCHED_BYTES
-                    && table.index.disk_bytes() > 2 * table.live_index_bytes()?;
+                is_index_sparse = table.index_bytes() > LEAST_SEARCHED_BYTES
+                    && table.index_bytes() > 2 * table.live_index_bytes()?;
             }
         }
         // Waiting until half is dead means that a byte is rewritten about once for this.
@@ -67,8 +67,9 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
             (heap_bytes, maybe_dead, newly_dead) = (table.heap_bytes(), 0, 0);
         }
         if is_half_dead || is_index_sparse {
-            if table.has_room_for(table.index.disk_bytes())? {
-                table.index.compact()?;
+            if table.has_room_for(table.index_bytes())? {
+                table.index.compactor.rewrite()?;
+                table.refresh();
             }
             dead_bytes = 0;
         }

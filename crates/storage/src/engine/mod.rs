@@ -87,8 +87,8 @@ impl<B: Backend> Store for Engine<B> {
         self.view(|view| view.logs(topic))
     }
 
-    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
-        self.view(|view| view.topics(from, limit))
+    fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Vec<Topic> {
+        self.view(|view| view.topics_in(keys, limit))
     }
 
     fn append(&mut self, topic: &Topic, run: &Run, head: Head) {

@@ -48,14 +48,19 @@ impl<'a, T: Table> View<'a, T> {
         Ok(spans)
     }
 
-    pub fn topics(&self, from: &[u8], limit: usize) -> Outcome<Vec<Topic>> {
+    pub fn topics_in(&self, keys: Range<&[u8]>, limit: usize) -> Outcome<Vec<Topic>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
         // Sorting only what can be returned keeps a page cheap however full the tail is.
         let count = limit.saturating_add(self.active.removals);
         let mut recent = BTreeMap::new();
-        self.tails().for_each(|tail| recent.extend(tail.keys_from(from, count)));
+        self.tails().for_each(|tail| recent.extend(tail.keys_from(keys.start, count)));
+        recent.retain(|key, _| &key[..] < keys.end);
         let recent =
             recent.iter().map(|(key, exists)| (Bytes::copy_from_slice(key), exists.then(Bytes::new)));
-        let entries = self.merge(layout::key(SPANS, from)..vec![SPANS + 1], recent, limit)?;
+        let entries =
+            self.merge(layout::key(SPANS, keys.start)..layout::key(SPANS, keys.end), recent, limit)?;
         Ok(entries.iter().filter_map(|(key, _)| Topic::from_key(key)).collect())
     }
 

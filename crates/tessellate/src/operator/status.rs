@@ -232,6 +232,10 @@ fn state(report: &Report) -> String {
         _ if report.core.is_disk_stuck => {
             format!("cannot vote: its disk has finished no sync for {} s", report.core.sync_wait.as_secs())
         }
+        _ if report.is_flush_stuck() => format!(
+            "its store has finished no flush for {} s, and takes records only while memory lasts",
+            report.flush_wait.as_secs()
+        ),
         (_, false, false) => "cannot vote until three other relays have answered".into(),
         ([], false, true) if report.lacks_majority => {
             "not ready: in touch with too few relays that vote".into()

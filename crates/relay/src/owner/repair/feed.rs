@@ -289,7 +289,7 @@ fn list_all(shared: &mut Shared<impl Store>, from: &[u8], shards: &Shards) -> (V
     let from = &from[..];
     let group_from = &from[..from.len().min(32)];
     let groups = shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
-    let mut topics = shared.store.topics(from, ROW_TOPICS + 1);
+    let mut topics = shared.store.topics_before(from, end_shard, ROW_TOPICS + 1);
     topics.extend(groups.into_iter().map(Topic::of_group).filter(|board| &board.key()[..] >= from));
     topics.retain(|topic| topic.shard().0 < end_shard);
     topics.sort_unstable_by_key(Topic::key);

@@ -223,8 +223,7 @@ fn first_key(shards: &Shards) -> Vec<u8> {
 fn read_boards(shared: &mut Shared<impl Store>, shards: &Shards, from: &[u8], page: &mut Page) -> NotePlace {
     let rows = NotePlace::Rows(TABLES[0].key(&first_key(shards)));
     let Some((from, end_shard)) = shards.scan_from(from) else { return rows };
-    let topics = shared.store.topics(&from, PAGE_READS + 1).into_iter();
-    for topic in topics.take_while(|topic| topic.shard().0 < end_shard) {
+    for topic in shared.store.topics_before(&from, end_shard, PAGE_READS + 1) {
         if page.is_full() {
             return NotePlace::Boards(topic.key().to_vec());
         }

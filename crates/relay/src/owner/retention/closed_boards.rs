@@ -83,9 +83,9 @@ impl<S: Store> Shared<S> {
     }
 
     fn may_shrink(&self, board: BoardId) -> bool {
-        let has_blob = |[first, _]: [BlobId; 2]| {
-            let next = self.store.topics(&Topic::Blob(board, first).key(), 1).pop();
-            next.is_some_and(|topic| topic.board() == Some(board))
+        let has_blob = |span: [BlobId; 2]| {
+            let [first, last] = span.map(|blob| Topic::Blob(board, blob).key());
+            !self.store.topics_in(&first[..]..&[&last[..], &[0]].concat(), 1).is_empty()
         };
         self.topic_usage(Topic::Board(board)).charged >= NEGLIGIBLE_BYTES
             || BlobId::SPANS.into_iter().any(has_blob)

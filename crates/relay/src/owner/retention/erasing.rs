@@ -44,7 +44,8 @@ impl Erasing {
 
 /// Returns the group's next topic, if it has more.
 fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Option<Topic> {
-    let topics = shared.store.topics(&first.key(), count + 1).into_iter();
+    let end = [&first.group()?.0[..], &[u8::MAX]].concat();
+    let topics = shared.store.topics_in(&first.key()[..]..&end[..], count + 1).into_iter();
     let mut topics = topics.filter(|topic| topic.group() == first.group());
     let mut last_board = None;
     for topic in topics.by_ref().take(count) {

@@ -118,8 +118,7 @@ fn erase_rows(store: &mut impl Store, table: Table, shard: u16, from: &mut Vec<u
 }
 
 fn erase_topics(store: &mut impl Store, shard: u16, from: &mut Vec<u8>) -> usize {
-    let mut topics = store.topics(from, PAGE);
-    topics.retain(|topic| topic.shard().0 == shard);
+    let topics = store.topics_before(from, shard + 1, PAGE);
     for topic in &topics {
         store.remove(topic);
         *from = topic.key().to_vec();

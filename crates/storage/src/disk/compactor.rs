@@ -1,0 +1,151 @@
+//! The thread that compacts the index.
+//!
+//! fjall's own workers take one step for each ingestion. A large index needs more, so they fall behind even while
+//! idle. This takes steps until none is left, and nobody waits for it unless it is at work.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use fjall::{AbstractTree, Keyspace};
+use lsm_tree::SeqNo;
+
+use crate::engine::backend::{Failure, Outcome};
+
+/// Ingestion has no brake of its own, and every run that awaits compaction slows reads.
+const BEHIND_RUNS: usize = 24;
+/// lsm-tree stores a level's number of runs in one byte, and does not check that it fits.
+const FULL_RUNS: usize = 200;
+/// Each reader holds the files of its own version, so the tree need keep no older value or version for it.
+const KEEP_NOTHING_OLD: SeqNo = SeqNo::MAX;
+const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
+
+/// Dropping it waits for the present step.
+pub struct Compactor {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    keyspace: Keyspace,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// The tree has changed since the last step began.
+    is_due: bool,
+    is_stepping: bool,
+    is_closed: bool,
+    failure: Option<Failure>,
+}
+
+impl Compactor {
+    /// It begins with whatever the last run left undone.
+    pub fn start(keyspace: Keyspace) -> Outcome<Compactor> {
+        let state = Mutex::new(State { is_due: true, ..State::default() });
+        let shared = Arc::new(Shared { keyspace, state, changed: Condvar::new() });
+        let for_thread = shared.clone();
+        let thread =
+            std::thread::Builder::new().name("store-compact".into()).spawn(move || for_thread.run())?;
+        Ok(Compactor { shared, thread: Some(thread) })
+    }
+
+    /// Call it after every change to the tree.
+    pub fn wake(&self) {
+        self.shared.update(|state| state.is_due = true);
+    }
+
+    pub fn check(&self) -> Outcome<()> {
+        self.shared.state().failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Waits while compaction is behind and at work, for `patience` at most.
+    pub fn let_catch_up(&self, patience: Duration) -> Outcome<()> {
+        self.wait_for_fewer(BEHIND_RUNS, patience)
+    }
+
+    /// Waits until the tree can take another run.
+    pub fn await_room(&self) -> Outcome<()> {
+        self.wait_for_fewer(FULL_RUNS, Duration::MAX)
+    }
+
+    /// Rewrites the tree without what was deleted, on the caller's thread. No step is taken meanwhile.
+    pub fn rewrite(&self) -> Outcome<()> {
+        self.shared.rewrite()?;
+        self.wake();
+        Ok(())
+    }
+
+    fn wait_for_fewer(&self, runs: usize, patience: Duration) -> Outcome<()> {
+        let Shared { keyspace, changed, .. } = &*self.shared;
+        drop(changed.wait_timeout_while(self.shared.state(), patience, |state| {
+            state.failure.is_none()
+                && (state.is_due || state.is_stepping)
+                && keyspace.tree.l0_run_count() >= runs
+        }));
+        self.check()
+    }
+}
+
+impl Shared {
+    fn run(&self) {
+        while self.begin_step() {
+            let step = catch_unwind(AssertUnwindSafe(|| self.step().map_err(|error| error.to_string())));
+            let step = step.unwrap_or_else(|_| Err("it panicked".into()));
+            self.update(|state| {
+                state.is_stepping = false;
+                match step {
+                    Ok(has_changed) => state.is_due |= has_changed,
+                    // The next start reads the files' checksums, which tell damage from a failing disk.
+                    Err(error) => state.failure = Some(Failure::Io(format!("compaction failed: {error}"))),
+                }
+            });
+        }
+    }
+
+    /// Waits for work. Returns whether to go on.
+    fn begin_step(&self) -> bool {
+        let goes_on = |state: &State| !state.is_closed && state.failure.is_none();
+        let state = self.changed.wait_while(self.state(), |state| goes_on(state) && !state.is_due);
+        let mut state = state.unwrap_or_else(|poisoned| poisoned.into_inner());
+        (state.is_due, state.is_stepping) = (false, goes_on(&state));
+        state.is_stepping
+    }
+
+    /// Returns whether the tree has changed.
+    fn step(&self) -> lsm_tree::Result<bool> {
+        let tree = &self.keyspace.tree;
+        let before = tree.current_version().id();
+        tree.compact(self.keyspace.config.compaction_strategy.clone(), KEEP_NOTHING_OLD)?;
+        let after = tree.current_version();
+        // The strategy looks only at the fullest level, and does nothing if every merge there would be too large.
+        if after.id() == before && after.l0().run_count() >= FULL_RUNS {
+            return self.rewrite().map(|()| true);
+        }
+        Ok(after.id() != before)
+    }
+
+    fn rewrite(&self) -> lsm_tree::Result<()> {
+        self.keyspace.tree.major_compact(REWRITTEN_TABLE_BYTES, KEEP_NOTHING_OLD)
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state());
+        self.changed.notify_all();
+    }
+
+    /// A waiter panics under this lock if a step has poisoned the tree's, and leaves the state whole.
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+impl Drop for Compactor {
+    fn drop(&mut self) {
+        self.shared.update(|state| state.is_closed = true);
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
