@@ -69,6 +69,33 @@ fn the_scrub_finds_damage_that_nothing_reads() {
     assert!(matches!(open(dir.path(), eager()).0.condition, Condition::Damaged(_)));
 }
 
+/// There are more chunks than are fetched at once, both in the index and in several heap files.
+#[test]
+fn a_log_that_many_flushes_have_written_reads_whole_in_pages_of_any_size() {
+    let dir = tempfile::tempdir().unwrap();
+    let records: Vec<_> =
+        (0..45).map(|flush| vec![flush; [1000, 2000, 20][usize::from(flush % 3)]]).collect();
+    let mut after = Head::START;
+    for between_starts in records.chunks(15) {
+        let (Opened { mut store, .. }, _reports) = open(dir.path(), eager());
+        for record in between_starts {
+            let head = after.next(&Record::digest(&TOPIC, record));
+            store.append(&TOPIC, &Run { log: LOG, after, records: [record].into_iter().collect() }, head);
+            wait_until(&mut store, |store| store.unflushed_bytes() == 0);
+            after = head;
+        }
+    }
+    let (Opened { store, .. }, _reports) = open(dir.path(), eager());
+    for page_bytes in [1, 3100, 10_000, usize::MAX] {
+        let mut read = Vec::new();
+        while let Some(run) = store.read(&TOPIC, LOG, read.len() as u64, page_bytes) {
+            read.extend(run.records.iter().map(<[u8]>::to_vec));
+        }
+        assert!(read == records, "in pages of {page_bytes}");
+    }
+    assert_eq!(store.read(&TOPIC, LOG, 0, usize::MAX).unwrap().records.iter().count(), 45);
+}
+
 #[test]
 fn trimming_gives_space_back() {
     let dir = tempfile::tempdir().unwrap();

@@ -89,6 +89,15 @@ pub fn bypass_cache(_: &File) -> bool {
     false
 }
 
+/// Does not wait for the disk. It is only a hint, so a failure shows when the bytes are read.
+#[cfg(target_os = "linux")]
+pub fn fetch_into_cache(file: &File, offset: u64, length: u64) {
+    _ = rustix::fs::fadvise(file, offset, std::num::NonZero::new(length), rustix::fs::Advice::WillNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn fetch_into_cache(_: &File, _offset: u64, _length: u64) {}
+
 /// Syncs every file under `folder` and drops its cached pages, so that reads show what the disk holds.
 pub fn evict_from_cache(folder: &Path) -> io::Result<()> {
     for entry in std::fs::read_dir(folder)? {

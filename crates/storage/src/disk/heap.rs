@@ -10,6 +10,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::appender::Appender;
+use super::direct::fetch_into_cache;
 use crate::engine::backend::{Failure, Outcome};
 
 const FILE_BYTES: u64 = 64 << 20;
@@ -34,8 +35,21 @@ pub struct HeapWriter {
 
 impl Place {
     pub fn read(&self, dir: &Path) -> Outcome<Vec<u8>> {
+        self.read_from(&self.open(dir)?)
+    }
+
+    pub fn open(&self, dir: &Path) -> io::Result<File> {
+        File::open(dir.join(self.file.to_string()))
+    }
+
+    /// Has the disk begin on the value, if it is not in the page cache.
+    pub fn announce(&self, file: &File) {
+        fetch_into_cache(file, self.offset, self.length);
+    }
+
+    pub fn read_from(&self, file: &File) -> Outcome<Vec<u8>> {
         let mut value = vec![0; self.length as usize];
-        File::open(dir.join(self.file.to_string()))?.read_exact_at(&mut value, self.offset)?;
+        file.read_exact_at(&mut value, self.offset)?;
         if crc32fast::hash(&value) != self.checksum {
             return Err(Failure::Damaged(format!(
                 "bad checksum in heap file {} at {}",

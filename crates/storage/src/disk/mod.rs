@@ -11,6 +11,7 @@ mod gauge;
 mod heap;
 mod index;
 mod inspection;
+mod read_ahead;
 mod table;
 mod threads;
 mod upkeep;

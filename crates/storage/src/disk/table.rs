@@ -16,6 +16,7 @@ use super::Options;
 use super::gauge::{WriteGauge, WriteLoad};
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
+use super::read_ahead::ReadAhead;
 use crate::engine::backend::{Outcome, Sink, Table};
 use crate::engine::layout::CHUNK;
 
@@ -58,7 +59,7 @@ struct HeapFile {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Value<'a> {
+pub enum Value<'a> {
     Inline(#[serde(with = "serde_bytes")] &'a [u8]),
     Heap(Place),
 }
@@ -221,11 +222,19 @@ impl Table for DiskTable {
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
+        self.range_of_about(keys, 0)
+    }
+
+    fn range_of_about(
+        &self,
+        keys: Range<Vec<u8>>,
+        bytes: usize,
+    ) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
         let Reader { version, lease } = self.reader();
-        (version.range)(keys).map(move |entry| {
-            let (_lease, (key, stored)) = (&lease, entry?);
-            Ok((Bytes::from_owner(key), self.resolve(&stored)?))
-        })
+        let entries = (version.range)(keys).fuse().inspect(move |_| {
+            let _lease = &lease;
+        });
+        ReadAhead::new(entries, &self.heap_dir, bytes)
     }
 
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>> {

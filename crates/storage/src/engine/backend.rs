@@ -37,6 +37,14 @@ pub type Sink<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> Outcome<()>;
 pub trait Table {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>>;
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>>;
+    /// The same, for a reader that will take about this much. A disk can then fetch many values at once.
+    fn range_of_about(
+        &self,
+        keys: Range<Vec<u8>>,
+        _bytes: usize,
+    ) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
+        self.range(keys)
+    }
     /// Keys with the lengths of their values, which are not read.
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>>;
     /// Applies all that `fill` writes or none of it, durably. `fill` still reads the old contents.

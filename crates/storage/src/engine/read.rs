@@ -82,7 +82,7 @@ impl<'a, T: Table> View<'a, T> {
         let mut appends = appends.peekable();
         let mut page = Page { topic, position, room: max_bytes, after: None, records: Vec::new() };
         if !is_table_void && appends.peek().is_none_or(|first| first.after.position > position) {
-            for entry in self.table.range(layout::chunks_after(topic, log, position)) {
+            for entry in self.table.range_of_about(layout::chunks_after(topic, log, position), max_bytes) {
                 let (key, value) = entry?;
                 if !page.take(&Chunk::parse(&key, &value)?) {
                     return Ok(page.into_run(log));
