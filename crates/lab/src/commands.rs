@@ -189,13 +189,15 @@ fn host(arguments: &HostArguments) -> Result<()> {
     let nodes: Vec<_> = here.cloned().collect();
     ensure!(!nodes.is_empty(), "the layout puts no node on {}", arguments.host);
     let (timeline, clock, mut tally) = (workload.timeline(), RunClock::default(), Tally::new(&workload));
-    ensure!(!Network::new(&workload.links, &timeline).cuts_trunks(), "only a local run can cut trunks");
+    let network = Network::new(&workload.links, &timeline);
+    ensure!(!network.cuts_trunks(), "only a local run can cut trunks");
     let mut host = Host::start(nodes.clone(), arguments.node_lab.as_deref(), &[])?;
     let start = arguments
         .start_at
         .map_or_else(|| host.wait_until_ready().and_then(|()| local::agree_on_start()), Ok)?;
     ensure!(clock.start_at(start).is_zero(), "the start time has passed");
     host.play(&timeline, &clock, &mut tally)?;
+    tally.void.extend(host.missing_delay(&network));
     tally.write(&arguments.result)?;
     let lingered =
         arguments.linger_s.map(|seconds| timeline.end.saturating_add(time::from_seconds(seconds.into())));

@@ -11,6 +11,7 @@ const COMPANY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/company.toml")
 const LIGHT_GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/light-guests.toml");
 const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
 const SLOW_NODE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/slow-node.toml");
+const MANY_MACHINES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/many-machines");
 const LATE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late.toml");
 const LOST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lost.toml");
 
@@ -157,4 +158,33 @@ fn the_report_names_the_slow_node_that_the_slowest_edits_waited_for() {
     }
     let table = lab_with("report.json", scratch.path(), "table", &[]);
     assert!(String::from_utf8_lossy(&table.stdout).contains(" at tokyo-0 "), "{table:?}");
+}
+
+#[test]
+fn machines_that_share_only_a_start_time_make_one_report_which_is_void_without_the_regions_delays() {
+    let scratch = tempfile::tempdir().unwrap();
+    let workload = std::fs::read_to_string(SMOKE).unwrap().replace("drain_s = 60", "drain_s = 15");
+    std::fs::write(scratch.path().join("load.toml"), workload).unwrap();
+    let script = |command: &str, arguments: &str| {
+        let mut script = Command::new(MANY_MACHINES);
+        script.current_dir(scratch.path()).args([command, "--lab", env!("CARGO_BIN_EXE_tessellate-lab")]);
+        script.args(arguments.split(' '));
+        script
+    };
+    let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
+    // Below the ports of local clusters.
+    let (hosts, port) = (["127.0.0.1"; 5].join(","), 7000 + std::process::id() % 190 * 15);
+    let machines = [0, 1, 2].map(|index| {
+        let places = format!("--hosts={hosts} --first-port={port} --data=data --out=out/{index}");
+        let run = format!("--start-at={start} --head-start=3 -- load.toml --seed={port}");
+        script("play", &format!("--index={index} --machines=3 {places} {run}")).spawn().unwrap()
+    });
+    assert_eq!(machines.map(|mut machine| machine.wait().unwrap().code()), [Some(0); 3]);
+
+    let tables = script("report", "--report=report.json out").output().unwrap();
+    assert!(String::from_utf8_lossy(&tables.stdout).contains("| relay_down | 2 of 2 |"), "{tables:?}");
+    let report = json(&scratch.path().join("report.json"));
+    assert_eq!((&report["violation_count"], &report["groups"]), (&0.into(), &13.into()));
+    assert!(report["relay_cores"].as_f64().unwrap() > 0.0);
+    assert!(tables.status.code() == Some(3) && report["void"].to_string().contains("the round trip is"));
 }

@@ -17,14 +17,16 @@ use tessellate_wire::ids::RELAYS;
 use self::node::{FAULTS_FILE, NodeProcess};
 use self::reading::Reading;
 use crate::check::Violation;
+use crate::network::Network;
 use crate::report::tally::{Tally, Wait};
-use crate::time::{Micros, NEVER, RunClock};
+use crate::time::{self, Micros, NEVER, RunClock};
 use crate::workload::{Fault, FaultKind, Timeline, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// Nodes are read this long before each bound, so that they answer before a fault there strikes.
 const READING_LEAD: Micros = 100_000;
+const LEAST_OF_ROUND_TRIP: f64 = 0.9;
 
 pub struct Host {
     nodes: Vec<NodeProcess>,
@@ -155,6 +157,22 @@ impl Host {
             }
         }
         Ok(())
+    }
+
+    /// On many machines the lab adds no delay between relays, yet takes it off every wait.
+    pub fn missing_delay(&self, network: &Network) -> Option<String> {
+        self.nodes.iter().find_map(|NodeProcess { node, .. }| {
+            node.report().ok()?.trunks.into_iter().find_map(|trunk| {
+                let one_way = network.at(0).trunk[node.id.relay.index()][trunk.node.relay.index()];
+                let (found, wanted) = (trunk.round_trip, time::duration(2 * one_way));
+                (found < wanted.mul_f64(LEAST_OF_ROUND_TRIP)).then(|| {
+                    format!(
+                        "from {} to {} the round trip is {found:?}, and not {wanted:?}",
+                        node.name, trunk.name
+                    )
+                })
+            })
+        })
     }
 
     pub fn note_crashes(&mut self, tally: &mut Tally) {
