@@ -88,6 +88,33 @@ fn cursors_from_several_relays_share_a_tick_and_none_is_late() {
 }
 
 #[test]
+fn a_dozen_viewers_get_fewer_ticks_and_no_cursor_older_than_200_ms() {
+    let ticks_among = |viewers: usize| {
+        let mut world = World::new(2);
+        let crowd: [Dev; 12] = world.add_users();
+        // Both are in the first relay's region.
+        let (mover, viewer, group) = (crowd[0], crowd[5], world.group_of(crowd[0], &crowd[1..]));
+        crowd.iter().for_each(|device| move_to(&mut world, *device, relay(0)));
+        crowd[viewers..].iter().for_each(|device| world.close(*device, group));
+        world.run_for(Duration::from_secs(2));
+        let ticks = meter(&mut world, move |packet| {
+            matches!(message_to(packet, viewer), Some(ToDevice::Presence { .. })).into()
+        });
+        for step in 0..400u32 {
+            point(&mut world, mover, group, &step.to_le_bytes());
+            world.run_for(ms(10));
+            let seen = shown(&world, viewer, mover).map(|it| u32::from_le_bytes(it.try_into().unwrap()));
+            let age_ms = 10 * (step - seen.unwrap_or(0));
+            let links_ms = 10;
+            assert!(age_ms <= links_ms + 200, "{age_ms} ms at step {step}");
+        }
+        ticks.get()
+    };
+    let (few, dozen) = (ticks_among(11), ticks_among(12));
+    assert!(3 * dozen < 2 * few, "{few} ticks, then {dozen}");
+}
+
+#[test]
 fn the_cursor_of_a_drag_shares_the_frames_of_its_edits() {
     let frames = |has_cursor: bool| {
         let mut world = World::new(5);

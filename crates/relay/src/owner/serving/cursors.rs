@@ -15,8 +15,10 @@ use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, Map, RelayId, Time};
 
-use crate::owner::timers::{BASE_KEPT_FOR, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
+use crate::owner::timers::{BASE_KEPT_FOR, CROWDS_CURSOR_TICK, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
 
+/// From this many viewers up, ticks are slower.
+const CROWD: u64 = 12;
 /// More than this does not leave early with an edit. Sending it more often would cost more than a write of its own.
 const EARLY_BYTES: usize = 2 << 10;
 /// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
@@ -119,7 +121,7 @@ impl Cursors {
     }
 
     /// Trunks keep no order, so the state may be older than the one held.
-    pub fn hold(&mut self, source @ (relay, author): Source, state: State, now: Time) {
+    pub fn hold(&mut self, source @ (relay, author): Source, state: State, viewers: u64, now: Time) {
         let held = self.held.get(&source);
         let (is_newer, replaced_bytes) = match state.form {
             Form::Base(new, _) => (
@@ -137,8 +139,9 @@ impl Cursors {
         }
         self.held_bytes[relay.index()] += state.record.len();
         self.held_bytes[relay.index()] -= replaced_bytes;
-        let is_quiet = now - self.released_at > 2 * CURSOR_TICK;
-        let wanted_by = if is_quiet { now } else { now + CURSOR_TICK.saturating_sub(state.waited) };
+        let tick = if viewers >= CROWD { CROWDS_CURSOR_TICK } else { CURSOR_TICK };
+        let is_quiet = now - self.released_at > 2 * tick;
+        let wanted_by = if is_quiet { now } else { now + tick.saturating_sub(state.waited) };
         self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
         if !self.held.get(&source).is_some_and(|held| held.is_waiting) {
             self.waiting.push_back(source);

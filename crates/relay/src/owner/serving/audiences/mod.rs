@@ -273,15 +273,17 @@ impl Audiences {
         state: State,
         now: Time,
     ) {
-        let Some(cursors) = self.cursors(board) else { return };
-        let earlier = cursors.due();
-        cursors.hold(source, state, now);
-        let due = cursors.due();
-        reschedule(&mut self.ticks, board, earlier, due);
-        // In a drag the state follows an edit, whose writes have yet to be made.
         let topic = Topic::Board(board);
-        if let Some(audience) = self.by_topic.get_mut(&topic).filter(|audience| audience.delivered_at == now)
-        {
+        let Some(audience) = self.by_topic.get_mut(&topic).filter(|audience| audience.viewers() > 0) else {
+            return;
+        };
+        let viewers = audience.viewers();
+        let cursors = audience.cursors.get_or_insert_default();
+        let earlier = cursors.due();
+        cursors.hold(source, state, viewers, now);
+        reschedule(&mut self.ticks, board, earlier, cursors.due());
+        // In a drag the state follows an edit, whose writes have yet to be made.
+        if audience.delivered_at == now {
             audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
         }
     }
@@ -357,7 +359,11 @@ impl Audience {
 
     fn spend(&mut self, now: Time) {
         self.delivered_at = now;
-        self.pacing.spend(now, self.live_links.iter().map(|(_, count)| u64::from(*count)).sum());
+        self.pacing.spend(now, self.viewers());
+    }
+
+    fn viewers(&self) -> u64 {
+        self.live_links.iter().map(|(_, count)| u64::from(*count)).sum()
     }
 
     fn fan_out(
