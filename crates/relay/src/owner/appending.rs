@@ -1,17 +1,15 @@
 //! Making logs grow, and telling the parts that act on what is appended.
 
 use tessellate_storage::Store;
-use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{Hash, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, Hash, Topic};
 
 use super::Owner;
+use super::logs::{Appended, count_to_fill};
 
 /// A run joins a batch whole, which must still fit a frame.
 const FULL_RUN_BYTES: usize = 2 << 20;
-/// The store finds a hash inside an append by hashing from its start, and a few bytes can ask for one.
-const FULL_PIECE_BYTES: usize = 64 << 10;
 
 impl<S: Store> Owner<S> {
     pub(super) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
@@ -51,7 +49,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// The one place where a log takes records. `head` is the head after `run`.
+    /// Every record that a log takes passes here. `head` is the head after `run`.
     pub(super) fn append(
         &mut self,
         topic: &Topic,
@@ -61,83 +59,64 @@ impl<S: Store> Owner<S> {
         author: Option<u64>,
     ) {
         self.settle_fences(topic);
-        let state = self.shared.topic(topic);
-        assert!(state.head(run.log) == run.after, "a run must continue its log");
-        state.advance(run.log, head);
-        state.recent.note(run, digests);
-        let likely_audience = state.likely_audience;
+        self.shared.topic(topic);
+        let appended = self.shared.logs.append(&mut self.shared.store, topic, run, digests, head);
         self.feed.note_change(&mut self.shared, topic);
-        let usage = self.shared.weigh(topic, &run.records, digests, author);
+        let usage = self.shared.weigh(&appended, author);
         self.shared.count_usage(topic, usage);
-        store_in_pieces(&mut self.shared.store, topic, run, digests, head);
+        // These can lead to a new epoch. It is acted on at once, so its removed readers do not get the records.
+        self.read_appended(&appended);
+        self.shared.audiences.deliver(&appended, author, self.shared.cx.now());
+    }
+
+    fn read_appended(&mut self, &Appended { topic, run: Run { records, .. }, .. }: &Appended) {
+        match *topic {
+            Topic::Board(board) => self.read_board_records(board, records),
+            Topic::Intents(group) => self.read_intents(group, records),
+            Topic::Blob(board, blob) => self.read_chunks(board, blob, records),
+            Topic::Keys(user) => {
+                for bytes in records.iter() {
+                    self.carrying.inspect(&mut self.shared, user, bytes);
+                }
+            }
+            Topic::Inbox(_) | Topic::Group(_) => {}
+        }
+    }
+
+    fn read_board_records(&mut self, board: BoardId, records: &Records) {
+        let authored = || records.iter().filter_map(|bytes| Some((Header::of(bytes)?, bytes)));
         // Ahead of the rest, which can lead to a new epoch.
-        if let Topic::Board(board) = *topic {
-            for bytes in run.records.iter() {
-                if let Some(Header { kind: Kind::Edit, author, .. }) = Header::of(bytes) {
-                    self.shared.note_author(board, Some(author));
-                    self.list_board(board, Some(bytes));
+        for (header, bytes) in authored().filter(|(header, _)| header.kind == Kind::Edit) {
+            self.shared.note_author(board, Some(header.author));
+            self.list_board(board, Some(bytes));
+        }
+        for (header, bytes) in authored() {
+            self.inspect_board_record(board, &header, bytes);
+        }
+    }
+
+    fn read_intents(&mut self, group: GroupId, records: &Records) {
+        for bytes in records.iter() {
+            match Record::parse(bytes) {
+                Ok(Record::Authored(record)) => {
+                    self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
                 }
+                Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
+                _ => {}
             }
         }
-        for bytes in run.records.iter() {
-            match *topic {
-                Topic::Board(board) => {
-                    Header::of(bytes).inspect(|header| self.inspect_board_record(board, header, bytes));
-                }
-                Topic::Intents(group) => match Record::parse(bytes) {
-                    Ok(Record::Authored(record)) => {
-                        self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
-                    }
-                    Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
-                    _ => {}
-                },
-                Topic::Blob(board, blob) => {
-                    self.shared.pin(*topic, bytes);
-                    Header::of(bytes).inspect(|header| {
-                        if header.kind == Kind::Retired {
-                            let state = self.shared.topic(&Topic::Board(board));
-                            (state.covered, state.history) = (None, None);
-                        }
-                        self.shared.note_upload(board, blob, header, bytes);
-                        self.snapshot_questions.inspect_chunk(
-                            &mut self.shared,
-                            board,
-                            blob,
-                            header,
-                            bytes.len(),
-                        )
-                    });
-                }
-                Topic::Keys(user) => self.carrying.inspect(&mut self.shared, user, bytes),
-                Topic::Inbox(_) | Topic::Group(_) => break,
+    }
+
+    fn read_chunks(&mut self, board: BoardId, blob: BlobId, records: &Records) {
+        for bytes in records.iter() {
+            self.shared.pin(Topic::Blob(board, blob), bytes);
+            let Some(header) = Header::of(bytes) else { continue };
+            if header.kind == Kind::Retired {
+                let state = self.shared.topic(&Topic::Board(board));
+                (state.covered, state.history) = (None, None);
             }
-        }
-        if let Some(audience) = self.shared.audiences.find(topic, likely_audience) {
-            self.shared.topic(topic).likely_audience = audience;
-            self.shared.audiences.deliver(audience, run, author, self.shared.cx.now());
+            self.shared.note_upload(board, blob, &header, bytes);
+            self.snapshot_questions.inspect_chunk(&mut self.shared, board, blob, &header, bytes.len());
         }
     }
-}
-
-fn store_in_pieces(store: &mut impl Store, topic: &Topic, run: &Run, mut digests: &[Hash], head: Head) {
-    if run.records.0.len() <= FULL_PIECE_BYTES {
-        return store.append(topic, run, head);
-    }
-    let (mut after, mut rest) = (run.after, run.records.clone());
-    while !rest.0.is_empty() {
-        let count = count_to_fill(&rest, FULL_PIECE_BYTES);
-        let ((records, later), end) = (rest.split_at(count), after.followed_by(&digests[..count]));
-        store.append(topic, &Run { log: run.log, after, records }, end);
-        (after, rest, digests) = (end, later, &digests[count..]);
-    }
-}
-
-/// How many of the first records reach this size, or fill a batch.
-fn count_to_fill(records: &Records, full_bytes: usize) -> usize {
-    let mut bytes = 0;
-    let has_room = |record: &&[u8]| {
-        bytes += record.len();
-        bytes - record.len() < full_bytes
-    };
-    records.iter().take(MAX_BATCH_RECORDS).take_while(has_room).count()
 }

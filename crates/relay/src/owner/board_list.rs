@@ -150,7 +150,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn list_at_next_edit(&mut self, board: BoardId) {
-        self.topics.entry(Topic::Board(board)).and_modify(|state| state.listed_until = Default::default());
+        self.if_cached(&Topic::Board(board), |state| state.listed_until = Default::default());
     }
 
     pub(super) fn unlist_board(&mut self, board: BoardId) {

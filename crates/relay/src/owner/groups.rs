@@ -1,7 +1,7 @@
 //! What a busy group's boards share: its members and its quota.
 
 use tessellate_storage::Store;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Topic};
+use tessellate_wire::{DeviceId, GroupId, Topic};
 
 use super::retention::closed_boards::Search;
 use super::retention::usage::UncountedTopics;
@@ -37,7 +37,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn cached_group(&mut self, group: GroupId) -> Option<&mut GroupState> {
-        self.topics.get_mut(&Topic::of_group(group)).map(|state| &mut state.group)
+        self.logs.get_mut(&Topic::of_group(group)).map(|state| &mut state.group)
     }
 
     /// Caches nothing.
@@ -50,22 +50,11 @@ impl<S: Store> Shared<S> {
 
     /// Also for the group's cached topics that have a use for it.
     pub(super) fn set_standing(&mut self, group: GroupId, standing: Standing) {
-        let boards = self.further_boards.range(group.boards()).copied().map(Topic::Board);
+        let boards = self.logs.further_boards_of(group).into_iter().map(Topic::Board);
         for topic in boards.chain([Topic::Intents(group), Topic::Group(group)]) {
-            self.topics.entry(topic).and_modify(|state| state.group.standing = Some(standing));
+            self.if_cached(&topic, |state| state.group.standing = Some(standing));
         }
         self.group(group).standing = Some(standing);
-    }
-
-    /// A cached blob keeps the standing that it was loaded with. These are loaded again when they are next needed.
-    pub(super) fn evict_unstored_blobs(&mut self, group: GroupId) {
-        let blobs = self.unstored_blobs.range((group.first_board(), BlobId::Short([0; _]))..);
-        for &(board, blob) in blobs.take_while(|(board, _)| board.group == group) {
-            let topic = Topic::Blob(board, blob);
-            if self.topics.get(&topic).is_some_and(|state| state.logs.is_empty()) {
-                self.topics.swap_remove(&topic);
-            }
-        }
     }
 
     pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {

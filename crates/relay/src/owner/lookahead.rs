@@ -5,7 +5,7 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::Topic;
-use tessellate_wire::prefetch::{guess_index, prefetch, prefetch_entry};
+use tessellate_wire::prefetch::prefetch;
 
 use super::shared::Shared;
 
@@ -17,26 +17,25 @@ pub struct Lookahead(Vec<usize>);
 impl<S: Store> Shared<S> {
     /// For topics that are about to be appended to, in this order.
     pub(super) fn look_ahead<'a>(&self, topics: impl Iterator<Item = &'a Topic>) -> Lookahead {
-        Lookahead(topics.map(|topic| guess_index(&self.topics, topic)).collect())
+        Lookahead(topics.map(|topic| self.logs.guess(topic)).collect())
     }
 
     /// Call it just before dealing with each of those topics.
     pub(super) fn step_to(&mut self, Lookahead(places): &Lookahead, index: usize) {
         let place = |steps: usize| places.get(index + steps * STEP).copied();
-        let state = |steps: usize| Some(&**self.topics.get_index(place(steps)?)?.1);
-        place(3).inspect(|place| prefetch_entry(&self.topics, *place));
+        let state = |steps: usize| self.logs.at_guess(place(steps)?);
+        place(3).inspect(|place| self.logs.prefetch(*place));
         state(2).inspect(|state| prefetch(*state));
         if let Some(state) = state(1) {
             prefetch(&state.logs[..]);
             prefetch(&state.first_hand[..]);
-            self.audiences.prefetch(state.likely_audience);
         }
-        self.last_topic = places[index];
+        self.logs.expect(places[index]);
     }
 
     /// Goes with [`Shared::step_to`] where the topics' writers are checked.
     pub(super) fn prefetch_access(&self, Lookahead(places): &Lookahead, index: usize) {
-        if let Some((_, state)) = places.get(index + STEP).and_then(|place| self.topics.get_index(*place)) {
+        if let Some(state) = places.get(index + STEP).and_then(|place| self.logs.at_guess(*place)) {
             prefetch(&state.group.access[..]);
         }
     }

@@ -12,6 +12,7 @@ mod groups;
 mod handover;
 mod heavy_reads;
 mod host;
+mod logs;
 mod lookahead;
 mod moves;
 mod plan;
@@ -518,7 +519,7 @@ impl<S: Store> Owner<S> {
             is_level: self.is_level(),
             kept_shards: self.kept_shards(),
             shards_to_move: self.shared.cx.federation.operator(self.shared.cx.id.relay).plan.shards().len(),
-            cached_topics: self.shared.topics.len(),
+            cached_topics: self.shared.logs.len(),
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),
             time_to_sync: self.shared.when_synced.time_to_sync.clone(),

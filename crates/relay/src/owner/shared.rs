@@ -1,28 +1,24 @@
-//! What every part of the owner works with: the disk, the cache of topics, the epochs and the listeners.
+//! What every part of the owner works with: the disk, the logs, the epochs and the listeners.
 //!
-//! Nothing here appends to a log or acts on a new epoch. So a part that is lent this is never called again
+//! No part appends to a log or acts on a new epoch. So a part that is lent this is never called again
 //! before it returns, and it hands back what should be appended.
 
-use std::collections::BTreeSet;
-
-use indexmap::IndexMap;
 use serde::de::DeserializeOwned;
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
-use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{BlobId, BoardId, GroupId, Refusal, Topic};
+use tessellate_wire::{GroupId, Refusal, Topic};
 
 use super::bucket::BucketState;
 use super::durable::WhenSynced;
 use super::fences::Sweep;
 use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
+use super::logs::Logs;
 use super::retention::erasures::Erasures;
 use super::retention::retired_logs::RetiredLists;
 use super::retention::snapshot_list::Rewrites;
 use super::serving::audiences::Audiences;
-use super::topics::TopicState;
 use crate::Boot;
 use crate::context::Context;
 use crate::epochs::Epochs;
@@ -36,12 +32,7 @@ pub struct Shared<S> {
     pub jobs: OwnerJobs,
     pub(super) when_synced: WhenSynced,
     pub(super) epochs: Epochs,
-    pub(super) topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
-    pub(super) last_topic: usize,
-    /// Those in the cache.
-    pub(super) further_boards: BTreeSet<BoardId>,
-    /// Cached blobs that the store lacked when they were loaded, so that erasing their group could miss them.
-    pub(super) unstored_blobs: BTreeSet<(BoardId, BlobId)>,
+    pub(super) logs: Logs,
     pub(super) sweep: Sweep,
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
@@ -64,11 +55,9 @@ impl<S: Store> Shared<S> {
             jobs: &mut jobs,
         };
         let epochs = Epochs::new(host, boot);
-        let (topics, last_topic, heavy_reads, rewrites, retired_lists) = Default::default();
+        let (logs, heavy_reads, rewrites, retired_lists) = Default::default();
         let erasures = Erasures::open(&store);
         Shared {
-            further_boards: BTreeSet::new(),
-            unstored_blobs: BTreeSet::new(),
             sweep: Sweep::open(&store, cx.now()),
             cx,
             store,
@@ -76,8 +65,7 @@ impl<S: Store> Shared<S> {
             jobs,
             when_synced,
             epochs,
-            topics,
-            last_topic,
+            logs,
             heavy_reads,
             rewrites,
             erasures,

@@ -1,4 +1,4 @@
-//! The cache of busy topics. An idle topic is only rows on disk.
+//! What the owner keeps in memory of a busy topic, and loading that.
 
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
@@ -58,8 +58,7 @@ pub struct TopicState {
     pub listed_until: Time,
     /// The feed's era when the topic was last listed in it.
     pub noted_era: u64,
-    /// Where the topic last was among the audiences, and in an open batch. Both are checked before use.
-    pub likely_audience: usize,
+    /// Where the topic last was in an open batch. It is checked before use.
     pub likely_entry: usize,
     idle_sweeps: u8,
 }
@@ -157,11 +156,8 @@ impl<S: Store> Shared<S> {
     /// Loads the topic into the cache if need be.
     #[inline]
     pub(super) fn topic(&mut self, topic: &Topic) -> &mut TopicState {
-        // One record asks for its topic many times in a row.
-        if self.topics.get_index(self.last_topic).is_none_or(|(last, _)| last != topic) {
-            self.last_topic = self.cache_topic(topic);
-        }
-        let state = &mut self.topics[self.last_topic];
+        let place = self.logs.find(topic).unwrap_or_else(|| self.cache_topic(topic));
+        let state = self.logs.at(place);
         state.idle_sweeps = 0;
         state
     }
@@ -177,20 +173,20 @@ impl<S: Store> Shared<S> {
         look: impl FnOnce(&TopicState, &S) -> T,
         is_needed: impl FnOnce(&T) -> bool,
     ) -> T {
-        if let Some(state) = self.topics.get(topic) {
+        if let Some(state) = self.logs.get(topic) {
             return look(state, &self.store);
         }
         let state = self.load_topic(topic);
         let seen = look(&state, &self.store);
         if is_needed(&seen) {
-            self.keep_topic(topic, state);
+            self.logs.insert(*topic, state);
         }
         seen
     }
 
     /// What looking at the topic takes, in the bytes that could be passed on meanwhile.
     pub(super) fn peek_cost(&self, topic: &Topic) -> usize {
-        if self.topics.contains_key(topic) { LOOKUP_BYTES / 8 } else { LOOKUP_BYTES }
+        if self.logs.get(topic).is_some() { LOOKUP_BYTES / 8 } else { LOOKUP_BYTES }
     }
 
     pub(super) fn evict_topics(&mut self) {
@@ -200,31 +196,23 @@ impl<S: Store> Shared<S> {
         });
     }
 
-    pub(super) fn evict_topics_if(&mut self, is_idle: impl FnMut(&Topic, &mut Box<TopicState>) -> bool) {
-        let idle = self.topics.extract_if(.., is_idle);
-        let uncounted: Vec<(Topic, Usage)> = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
-        uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
-        self.further_boards.retain(|board| self.topics.contains_key(&Topic::Board(*board)));
-        self.unstored_blobs.retain(|(board, blob)| self.topics.contains_key(&Topic::Blob(*board, *blob)));
-        self.topics.shrink_to(self.topics.len() * 2);
+    pub(super) fn evict_topics_if(&mut self, is_idle: impl FnMut(&Topic, &mut TopicState) -> bool) {
+        for (topic, uncounted) in self.logs.remove_if(is_idle) {
+            self.settle_usage(topic, uncounted);
+        }
+    }
+
+    /// Changes the topic's state if that is cached.
+    pub(super) fn if_cached(&mut self, topic: &Topic, change: impl FnOnce(&mut TopicState)) {
+        if let Some(state) = self.logs.get_mut(topic) {
+            change(state);
+        }
     }
 
     #[inline(never)]
     fn cache_topic(&mut self, topic: &Topic) -> usize {
-        self.topics.get_index_of(topic).unwrap_or_else(|| {
-            let state = self.load_topic(topic);
-            self.keep_topic(topic, state)
-        })
-    }
-
-    fn keep_topic(&mut self, topic: &Topic, state: TopicState) -> usize {
-        self.further_boards.extend(further_board(topic));
-        if let Topic::Blob(board, blob) = *topic
-            && state.logs.is_empty()
-        {
-            self.unstored_blobs.insert((board, blob));
-        }
-        self.topics.insert_full(*topic, Box::new(state)).0
+        let state = self.load_topic(topic);
+        self.logs.insert(*topic, state)
     }
 
     fn load_topic(&mut self, topic: &Topic) -> TopicState {

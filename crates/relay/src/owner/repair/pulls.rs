@@ -299,8 +299,7 @@ impl Pulls {
             ready.extend(put_off.extract_if(.., |_, (_, due)| *due <= now).map(|(_, (holding, _))| holding));
             let is_due = |HeldBack { holding, epoch, since }: &mut HeldBack| {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
-                let board =
-                    holding.topic.group().and_then(|group| shared.topics.get(&Topic::of_group(group)));
+                let board = holding.topic.group().and_then(|group| shared.logs.get(&Topic::of_group(group)));
                 let has_come = board.is_some_and(|state| state.epoch() >= *epoch);
                 has_come || now - *since >= FETCH_TIMEOUT + 4 * shared.cx.own_lag()
             };

@@ -205,7 +205,7 @@ impl Copies {
         from: NodeId,
         holding: Holding,
     ) -> Option<Holding> {
-        let is_ahead = shared.topics.get(&holding.topic).is_some_and(|state| {
+        let is_ahead = shared.logs.get(&holding.topic).is_some_and(|state| {
             holding.heads.len() <= 2 * RELAYS
                 && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
         });

@@ -31,8 +31,8 @@ impl CutQueue {
         }
     }
 
-    pub fn note_epoch<S>(&mut self, Shared { cx, topics, .. }: &Shared<S>, group: GroupId) {
-        let logs = topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
+    pub fn note_epoch<S>(&mut self, Shared { cx, logs, .. }: &Shared<S>, group: GroupId) {
+        let logs = logs.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
         let own =
             logs.filter(|span| may_cut(cx, span.log)).map(|span| span.head.position - span.base.position);
         if own.sum::<u64>() >= cx.limits.cut_after_intents && self.to_make.len() < MAX_QUEUED {

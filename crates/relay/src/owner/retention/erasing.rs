@@ -24,7 +24,7 @@ impl Erasing {
         Table::Cuts.delete(&mut shared.store, &group.0);
         Table::Boards.delete(&mut shared.store, &group.0);
         erase_rows(shared, group.first_board());
-        shared.evict_unstored_blobs(group);
+        shared.logs.remove_unstored_blobs(group);
         if let Some(next) = erase_from(shared, Topic::of_group(group), TOPICS_AT_ONCE) {
             Table::Erasing.put(&mut shared.store, &group.0, &group);
             self.0.push_back(next);

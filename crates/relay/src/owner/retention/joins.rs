@@ -190,7 +190,7 @@ impl<S: Store> Owner<S> {
             return;
         };
         let is_awaited = |survey: &mut Box<Survey>| survey.id == id && !survey.answered.contains(from.relay);
-        let Some(mut survey) = self.shared.topics.get_mut(topic).and_then(|it| it.survey.take_if(is_awaited))
+        let Some(mut survey) = self.shared.logs.get_mut(topic).and_then(|it| it.survey.take_if(is_awaited))
         else {
             return;
         };

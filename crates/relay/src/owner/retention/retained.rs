@@ -333,6 +333,6 @@ impl<S: Store> Shared<S> {
             }
             None => Table::Retained.delete(&mut self.store, &topic.key()),
         }
-        self.topics.entry(topic).and_modify(|state| state.history = None);
+        self.if_cached(&topic, |state| state.history = None);
     }
 }

@@ -4,12 +4,12 @@
 //! signed counts, and only once. Checking every signature would cost too much, so a sample stands for the rest.
 
 use tessellate_storage::Store;
-use tessellate_wire::log::Records;
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Topic};
 
 use super::usage::Usage;
 use crate::epochs::Access;
+use crate::owner::logs::Appended;
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
@@ -18,13 +18,8 @@ const SAMPLES_PER_QUOTA: u64 = 1024;
 
 impl<S: Store> Shared<S> {
     /// Records that one of this relay's own sessions has sent count in full.
-    pub(in crate::owner) fn weigh(
-        &mut self,
-        topic: &Topic,
-        records: &Records,
-        digests: &[Hash],
-        session: Option<u64>,
-    ) -> Usage {
+    pub(in crate::owner) fn weigh(&mut self, appended: &Appended, session: Option<u64>) -> Usage {
+        let (topic, records, digests) = (appended.topic, &appended.run.records, appended.digests);
         let Some(group) = topic.group() else { return Usage::default() };
         let stride = self.cx.limits.group_stored_bytes / SAMPLES_PER_QUOTA + 1;
         let mut sampled = 0;

@@ -78,13 +78,13 @@ impl<S: Store> Shared<S> {
 
     pub(in crate::owner) fn confirmed_snapshots(&mut self, board: BoardId) -> Vec<Hash> {
         let topic = Topic::Board(board);
-        let known = self.topics.get_mut(&topic).and_then(|state| state.confirmed_snapshots.take());
+        let known = self.logs.get_mut(&topic).and_then(|state| state.confirmed_snapshots.take());
         let digests = known.unwrap_or_else(|| {
             let listed = self.snapshots_of(board);
             let confirmed = listed.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.digest());
             confirmed.chain(listed.presented(&[]).iter().map(|one| one.endorsed_digest())).collect()
         });
-        self.topics.entry(topic).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
+        self.if_cached(&topic, |state| state.confirmed_snapshots = Some(digests.clone()));
         digests
     }
 
@@ -144,7 +144,7 @@ impl<S: Store> Shared<S> {
         for blob in snapshots.make_room() {
             self.release_blob(board, blob);
         }
-        self.topics.entry(Topic::Board(board)).and_modify(|state| {
+        self.if_cached(&Topic::Board(board), |state| {
             state.snapshots.has_proposal = None;
             (state.confirmed_snapshots, state.covered, state.history) = (None, None, None)
         });

@@ -81,7 +81,7 @@ impl<S: Store> Shared<S> {
     }
 
     fn count_now(&mut self, topic: Topic) {
-        let more = self.topics.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
+        let more = self.logs.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
         self.settle_usage(topic, more.unwrap_or_default());
     }
 
@@ -93,7 +93,7 @@ impl<S: Store> Shared<S> {
 
     /// Takes a part of the topic's bytes off its books and its group's, and returns that.
     pub(super) fn write_off(&mut self, topic: Topic, part: impl Fn(u64) -> u64) -> Usage {
-        let uncounted = self.topics.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
+        let uncounted = self.logs.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
         let all = self.topic_usage(topic).plus(uncounted.unwrap_or_default());
         let taken = Usage { stored: part(all.stored), charged: part(all.charged) };
         self.change_usage(topic, |_| Usage {
@@ -244,8 +244,7 @@ impl<S: Store> Shared<S> {
             self.change_version_usage(group, before.charged, after.charged);
         }
         self.change_group_usage(group, |total| (total + after.charged).saturating_sub(before.charged));
-        if let Some(board) = self.topics.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board))
-        {
+        if let Some(board) = self.logs.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board)) {
             board.snapshots.look_again();
         }
     }
@@ -288,7 +287,7 @@ impl<S: Store> Shared<S> {
         self.erase_objects(topic);
         self.store.remove(&topic);
         self.forget_samples(topic);
-        self.topics.swap_remove(&topic);
+        self.logs.remove(&topic);
         if let Topic::Blob(board, blob) = topic {
             Table::Retained.delete(&mut self.store, &topic.key());
             self.write_off_blob(board, blob);

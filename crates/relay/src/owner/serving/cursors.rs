@@ -15,7 +15,9 @@ use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, Map, RelayId, Time};
 
-use crate::owner::timers::{BASE_KEPT_FOR, CROWDS_CURSOR_TICK, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
+use crate::owner::timers::{
+    BASE_KEPT_FOR, CROWDS_CURSOR_TICK, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY,
+};
 
 /// From this many viewers up, ticks are slower.
 const CROWD: u64 = 12;

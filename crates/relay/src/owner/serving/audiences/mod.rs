@@ -12,8 +12,8 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
-use tessellate_wire::log::{Records, Run};
-use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
+use tessellate_wire::log::Records;
+use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
 use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Time, Topic, encode};
@@ -23,6 +23,7 @@ use super::downlinks::{Downlinks, LinkNumber, name_of};
 use super::pacing::{Pacing, RUN_FIELD_BYTES};
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
+use crate::owner::logs::Appended;
 use crate::owner::topics::further_board;
 
 const ENCODED_BYTES: usize = 32 << 10;
@@ -36,6 +37,8 @@ pub struct Audiences {
     /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
     encoded: BytesMut,
     by_topic: IndexMap<Topic, Audience, MapHasher>,
+    /// One record asks for its audience several times in a row. This place is checked before use.
+    likely: usize,
     by_session: Map<u64, SessionTopics>,
     /// Those that have an audience.
     further_boards: BTreeSet<BoardId>,
@@ -99,17 +102,12 @@ impl Audiences {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
     }
 
-    /// The index of the topic's audience, which holds until a seat changes. It is quickest if that is `likely`.
     #[inline]
-    pub fn find(&self, topic: &Topic, likely: usize) -> Option<usize> {
-        match self.by_topic.get_index(likely) {
-            Some((found, _)) if found == topic => Some(likely),
-            _ => self.by_topic.get_index_of(topic),
+    fn find(&mut self, topic: &Topic) -> Option<usize> {
+        if self.by_topic.get_index(self.likely).is_none_or(|(likely, _)| likely != topic) {
+            self.likely = self.by_topic.get_index_of(topic)?;
         }
-    }
-
-    pub fn prefetch(&self, index: usize) {
-        prefetch_entry(&self.by_topic, index);
+        Some(self.likely)
     }
 
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
@@ -184,8 +182,14 @@ impl Audiences {
         self.by_session.get_mut(&session).is_some_and(|topics| topics.blocked.holds_back(topic, is_resend))
     }
 
-    pub fn deliver(&mut self, index: usize, run: &Run, author: Option<u64>, now: Time) {
-        let (&topic, audience) = self.by_topic.get_index_mut(index).expect("it has just been found");
+    pub fn deliver(
+        &mut self,
+        &Appended { topic: &topic, run, .. }: &Appended,
+        author: Option<u64>,
+        now: Time,
+    ) {
+        let Some(index) = self.find(&topic) else { return };
+        let audience = &mut self.by_topic[index];
         audience.served_at = now;
         if std::mem::take(&mut audience.has_untold) {
             let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
