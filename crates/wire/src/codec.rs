@@ -71,13 +71,20 @@ pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [
 
 /// The messages of a frame. Ends after the first error.
 pub fn messages<'a, T: Deserialize<'a>>(mut frame: &'a [u8]) -> impl Iterator<Item = Result<T, Malformed>> {
-    std::iter::from_fn(move || {
-        let unread = std::mem::take(&mut frame);
-        (!unread.is_empty()).then(|| {
-            let (message, rest) = decode_first(unread)?;
-            frame = rest;
-            Ok(message)
-        })
+    std::iter::from_fn(move || take_message(&mut frame, decode_first))
+}
+
+/// Takes the next message off a frame, with [`decode_first`] or its like. An error leaves nothing to read.
+#[inline]
+pub fn take_message<'a, T>(
+    frame: &mut &'a [u8],
+    read: impl FnOnce(&'a [u8]) -> Result<(T, &'a [u8]), Malformed>,
+) -> Option<Result<T, Malformed>> {
+    let unread = std::mem::take(frame);
+    (!unread.is_empty()).then(|| {
+        let (message, rest) = read(unread)?;
+        *frame = rest;
+        Ok(message)
     })
 }
 

@@ -1,6 +1,6 @@
 //! Hash-chained logs. A topic has one for each relay that took records for it from devices.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Fields;
@@ -120,7 +120,7 @@ pub struct Records(pub Bytes);
 impl Records {
     /// Appends one record to a buffer that will become a `Records`.
     #[inline]
-    pub fn push(buffer: &mut Vec<u8>, record: &[u8]) {
+    pub fn push(buffer: &mut impl BufMut, record: &[u8]) {
         codec::encode_into(serde_bytes::Bytes::new(record), buffer);
     }
 

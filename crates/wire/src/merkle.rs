@@ -1,18 +1,22 @@
 //! A Merkle tree with proofs for several leaves at once.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Hash;
 
 const JOIN_TAG: u8 = b'n';
 
 pub struct Tree {
-    /// Leaves first. A node without a sibling moves up unchanged.
-    levels: Vec<Vec<Hash>>,
+    /// Level by level, leaves first. A node without a sibling moves up unchanged.
+    nodes: Vec<Hash>,
+    leaf_count: usize,
 }
 
 /// Shows that some leaves are in a tree.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     pub leaf_count: u16,
     /// Ascending, with each leaf's hash.
@@ -21,40 +25,69 @@ pub struct Proof {
 }
 
 impl Tree {
-    pub fn new(leaves: Vec<Hash>) -> Tree {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, single) = level.as_chunks::<2>();
-            let above =
-                pairs.iter().map(|[left, right]| join(left, right)).chain(single.iter().copied()).collect();
-            levels.push(above);
+    pub fn new(mut nodes: Vec<Hash>) -> Tree {
+        let leaf_count = nodes.len();
+        nodes.reserve_exact(node_count(leaf_count) - leaf_count);
+        for level in levels(leaf_count).filter(|level| level.len() > 1) {
+            for left in level.clone().step_by(2) {
+                nodes.push(if left + 1 < level.end {
+                    join(&nodes[left], &nodes[left + 1])
+                } else {
+                    nodes[left]
+                });
+            }
         }
-        Tree { levels }
+        Tree { nodes, leaf_count }
+    }
+
+    /// The same with one allocation, for leaves that are in no vector to spare.
+    pub fn over(leaves: impl ExactSizeIterator<Item = Hash>) -> Tree {
+        let mut nodes = Vec::with_capacity(node_count(leaves.len()));
+        nodes.extend(leaves);
+        Tree::new(nodes)
     }
 
     pub fn leaves(&self) -> &[Hash] {
-        &self.levels[0]
+        &self.nodes[..self.leaf_count]
     }
 
     pub fn root(&self) -> Hash {
-        let top = self.levels.last().and_then(|level| level.first());
-        seal(self.levels[0].len() as u16, top.unwrap_or(&Hash::ZERO))
+        seal(self.leaf_count as u16, self.nodes.last().unwrap_or(&Hash::ZERO))
     }
 
     /// `indices` must ascend and be in range.
     pub fn prove(&self, indices: &[u16]) -> Proof {
-        let leaves: Vec<(u16, Hash)> = indices.iter().map(|&i| (i, self.levels[0][usize::from(i)])).collect();
-        let mut siblings = Vec::new();
-        let mut known = indices.to_vec();
-        for level in &self.levels {
+        let mut proof = Proof::default();
+        self.prove_into(indices, &mut proof);
+        proof
+    }
+
+    /// The same in the memory of an earlier proof.
+    pub fn prove_into(&self, indices: &[u16], Proof { leaf_count, leaves, siblings }: &mut Proof) {
+        *leaf_count = self.leaf_count as u16;
+        leaves.clear();
+        leaves.extend(indices.iter().map(|&index| (index, self.leaves()[usize::from(index)])));
+        siblings.clear();
+        let mut known = SmallVec::<[u16; 8]>::from_slice(indices);
+        for level in levels(self.leaf_count) {
             for pair in known.chunk_by(|a, b| a / 2 == b / 2).filter(|pair| pair.len() == 1) {
-                siblings.extend(level.get(usize::from(pair[0] ^ 1)));
+                siblings.extend(self.nodes[level.clone()].get(usize::from(pair[0] ^ 1)));
             }
             known.iter_mut().for_each(|index| *index /= 2);
             known.dedup();
         }
-        Proof { leaf_count: self.levels[0].len() as u16, leaves, siblings }
     }
+}
+
+/// Where each lies among a tree's nodes.
+fn levels(leaf_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let above =
+        |level: &Range<usize>| (level.len() > 1).then(|| level.end..level.end + level.len().div_ceil(2));
+    std::iter::successors(Some(0..leaf_count), above)
+}
+
+fn node_count(leaf_count: usize) -> usize {
+    levels(leaf_count).map(|level| level.len()).sum()
 }
 
 impl Proof {

@@ -1,6 +1,7 @@
 //! The unit that relays store and copy.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use strum::EnumCount;
 
 use crate::codec::Fields;
@@ -162,6 +163,11 @@ impl<'a> Record<'a> {
 
     pub fn digests<'r>(records: impl Iterator<Item = (&'r Topic, &'r [u8])>) -> Vec<Hash> {
         records.map(|(topic, bytes)| Record::digest(topic, bytes)).collect()
+    }
+
+    /// The same for one topic's records, which mostly come one at a time.
+    pub fn digests_in<'r>(topic: &Topic, records: impl Iterator<Item = &'r [u8]>) -> SmallVec<[Hash; 2]> {
+        records.map(|bytes| Record::digest(topic, bytes)).collect()
     }
 }
 

@@ -58,6 +58,10 @@ struct Thread<End> {
 }
 
 impl Writer {
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch(&self.threads[..]);
+    }
+
     /// For a new listener.
     pub fn restart(&mut self) {
         *self = Writer::default();
@@ -69,6 +73,7 @@ impl Writer {
         &mut self,
         topic: Topic,
         run: &Run,
+        digests: &[Hash],
         has_author: bool,
         is_own: impl FnOnce(&Records) -> bool,
     ) -> (ToDevice, Option<ToDevice>) {
@@ -78,8 +83,12 @@ impl Writer {
             (topic, only, only.and_then(<[u8]>::split_first_chunk))
         else {
             let own = (has_author && run.records.0.len() > MAX_BYTES && is_own(&run.records)).then(|| {
-                let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
-                ToDevice::Short(Short::OwnRun { topic, log: run.log, after: run.after, digests })
+                ToDevice::Short(Short::OwnRun {
+                    topic,
+                    log: run.log,
+                    after: run.after,
+                    digests: digests.to_vec(),
+                })
             });
             return (ToDevice::Run { topic, run: run.clone() }, own);
         };
@@ -95,7 +104,7 @@ impl Writer {
                 None,
             );
         }
-        let own = has_author.then(|| Short::Own { name, thread, digest: Record::digest(&topic, record) });
+        let own = has_author.then(|| Short::Own { name, thread, digest: digests[0] });
         (ToDevice::Short(Short::Next { name, thread, rest: slice(rest) }), own.map(ToDevice::Short))
     }
 
@@ -199,6 +208,10 @@ mod tests {
         Run { log: log_id, after, records }
     }
 
+    fn shorten(writer: &mut Writer, run: &Run) -> (ToDevice, Option<ToDevice>) {
+        writer.shorten(TOPIC, run, &Record::digests_in(&TOPIC, run.records.iter()), true, |_| true)
+    }
+
     fn read(reader: &mut Reader, message: ToDevice, own: Option<&Run>) -> Option<ToDevice> {
         let ToDevice::Short(short) = message else { return Some(message) };
         reader.expand(short, |_| Some(Bytes::copy_from_slice(own?.records.iter().next()?)))
@@ -217,7 +230,7 @@ mod tests {
                 }
                 lengths.truncate(if luck < 4 { 2 } else { 1 });
                 let run = run(&mut heads, log, author, &lengths);
-                let (message, own) = writer.shorten(TOPIC, &run, true, |_| true);
+                let (message, own) = shorten(&mut writer, &run);
                 for (nth, reader) in readers.iter_mut().enumerate() {
                     let message = own.clone().filter(|_| nth == usize::from(author)).unwrap_or(message.clone());
                     prop_assert_eq!(read(reader, message, Some(&run)), Some(ToDevice::Run { topic: TOPIC, run: run.clone() }));
@@ -231,7 +244,7 @@ mod tests {
         let (mut heads, mut writer, mut reader) = ([Head::START], Writer::default(), Reader::default());
         let mut next = || {
             let run = run(&mut heads, 0, 1, &[166]);
-            (writer.shorten(TOPIC, &run, true, |_| true), run)
+            (shorten(&mut writer, &run), run)
         };
         read(&mut reader, next().0.0, None);
         assert_eq!(read(&mut reader, next().0.1.unwrap(), None), Some(ToDevice::Changed { topic: TOPIC }));

@@ -22,7 +22,7 @@ impl<S: Store> Owner<S> {
 
     /// Appends at most a batch of records to this relay's log of the topic.
     pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
-        let digests = Record::digests(records.iter().map(|record| (&topic, record)));
+        let digests = Record::digests_in(&topic, records.iter());
         self.settle_fences(&topic);
         let log = self.origin.log_to_continue(&mut self.shared);
         let run = Run { log, after: self.shared.topic(&topic).head(log), records };
@@ -33,7 +33,7 @@ impl<S: Store> Owner<S> {
 
     /// Has the peers sign once more for a run that is stored here, in any relay's log.
     pub(super) fn vouch_again(&mut self, topic: Topic, run: &Run, session: u64) {
-        let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
+        let digests = Record::digests_in(&topic, run.records.iter());
         self.origin.add(&mut self.shared, &mut self.pledges, topic, run, &digests, Some(session));
         self.shared.cx.counters.records_repeated += digests.len() as u64;
     }

@@ -281,7 +281,7 @@ impl Copy {
             true => records.iter().map(|(_, record)| outline::digest_in(record)).collect::<Option<_>>()?,
             false => Record::digests(records.into_iter()),
         };
-        let (root, taken) = (Tree::new(digests.clone()).root(), &batch.taken);
+        let (root, taken) = (Tree::over(digests.iter().copied()).root(), &batch.taken);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
             || !taken.is_valid(&cx.federation)

@@ -394,7 +394,7 @@ impl Origin {
             (0..).zip(&leaves).filter(|(_, leaf)| is_one(leaf)).map(|(index, _)| index).collect()
         };
         let (except, stale) = (those(|leaf| leaf.is_excepted), those(|leaf| leaf.is_stale));
-        let tree = Tree::new(leaves.iter().map(|leaf| leaf.digest).collect());
+        let tree = Tree::over(leaves.iter().map(|leaf| leaf.digest));
         let root = tree.root();
 
         // A peer is hurried unless its receipt would come after the nearest one's anyway.

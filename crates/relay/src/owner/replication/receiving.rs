@@ -40,8 +40,7 @@ impl<S: Store> Owner<S> {
     /// Returns whether it is stored. One that would have to wait for anything is tried again with its batch.
     fn store_forward(&mut self, from: NodeId, BatchEntry { topic, run, revoked, .. }: &BatchEntry) -> bool {
         let Topic::Board(board) = *topic else { return false };
-        let digests =
-            Record::digests(run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (topic, record)));
+        let digests = Record::digests_in(topic, run.records.iter().take(MAX_BATCH_RECORDS + 1));
         let is_sound = self.shared.cx.owns(topic.shard())
             && run.log.relay == from.relay
             && (1..=MAX_BATCH_RECORDS).contains(&digests.len())

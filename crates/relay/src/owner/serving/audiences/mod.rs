@@ -184,7 +184,7 @@ impl Audiences {
 
     pub fn deliver(
         &mut self,
-        &Appended { topic: &topic, run, .. }: &Appended,
+        &Appended { topic: &topic, run, digests }: &Appended,
         author: Option<u64>,
         now: Time,
     ) {
@@ -220,7 +220,8 @@ impl Audiences {
                     callers.find(|caller| Some(caller.session) == author).map(|caller| caller.device);
                 records.iter().all(|record| Header::of(record).map(|header| header.author) == device)
             };
-            let (message, for_author) = audience.shorthand.shorten(topic, run, author.is_some(), is_own);
+            let (message, for_author) =
+                audience.shorthand.shorten(topic, run, digests, author.is_some(), is_own);
             let (message, for_author) = (encoded(message), for_author.map(encoded));
             prefetch_room(self.encoded.spare_capacity_mut(), message.len());
             let author = author.map(|session| (session, for_author));
