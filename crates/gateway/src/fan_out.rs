@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
-use tessellate_wire::{NodeId, Refusal, Topic, encode};
+use tessellate_wire::{NodeId, Refusal, Topic};
 
 use super::Gateway;
 use super::backlogs::HARMLESS_BYTES;
@@ -85,7 +85,8 @@ impl Gateway {
     }
 
     pub(super) fn answer(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
-        self.reply(cx, id, Pace::Now, &encode(message).into());
+        let message = cx.arena.encode(message);
+        self.reply(cx, id, Pace::Now, &message);
     }
 
     pub(super) fn leave(&mut self, id: SessionId, topic: &Topic) {

@@ -43,7 +43,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::Up;
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec, live};
 use uplinks::Uplinks;
 
 use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
@@ -101,13 +101,13 @@ impl Gateway {
         self.sessions.get_mut(id).into_iter().for_each(|session| session.uncounted_bytes += frame.len());
         let mut unread = frame;
         while !unread.is_empty() {
-            let handled = codec::decode_first(unread).map_err(|error| Refusal::Malformed(error.0)).and_then(
-                |(message, rest)| {
+            let handled = live::from_device(unread, &mut cx.pool)
+                .map_err(|error| Refusal::Malformed(error.0))
+                .and_then(|(message, rest)| {
                     let bytes = unread.len() - rest.len();
                     unread = rest;
                     self.handle_message(cx, id, message, bytes)
-                },
-            );
+                });
             if let Err(refusal) = handled {
                 return self.dismiss(cx, id, refusal);
             }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessellate_wire::buffers::{Arena, Pool};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
@@ -70,6 +71,9 @@ pub struct Context {
     pub to_nodes: Meter<PeerMessage>,
     pub heavy_users: HeavyHitters<UserId>,
     pub heavy_groups: HeavyHitters<GroupId>,
+    /// For edits and cursors as they come in.
+    pub pool: Pool,
+    pub arena: Arena,
     pub frames: BTreeMap<(NodeId, Lane), OpenFrame>,
     /// Those that leave in this turn, and wait for no beat.
     pub hurried: BTreeSet<(NodeId, Lane)>,

@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, Features, NodeId, Rng, Shards, Time, UserId, codec};
+use tessellate_wire::{Clock, Features, NodeId, Rng, Shards, Time, UserId, codec, live};
 
 use crate::admissions;
 use crate::beats::{Beats, Haste, Spacing, Work};
@@ -87,6 +87,8 @@ impl<S: Store> Node<S> {
             to_nodes: Default::default(),
             heavy_users: Default::default(),
             heavy_groups: Default::default(),
+            pool: Default::default(),
+            arena: Default::default(),
             frames: BTreeMap::new(),
             hurried: Default::default(),
         };
@@ -174,9 +176,11 @@ impl<S: Store> Node<S> {
     }
 
     /// Returns what they cost.
-    fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) -> usize {
+    fn handle_peer_messages(&mut self, from: NodeId, mut frame: &[u8], takes_batches: bool) -> usize {
         let mut cost = frame_cost(frame);
-        for message in codec::messages(frame) {
+        while let Some(message) =
+            codec::take_message(&mut frame, |unread| live::from_peer(unread, &mut self.owner.shared.cx.pool))
+        {
             let cx = &mut self.owner.shared.cx;
             match message {
                 Ok(PeerMessage::Down(frame)) => {

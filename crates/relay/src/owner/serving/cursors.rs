@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::budget::Budget;
+use tessellate_wire::buffers::Arena;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
@@ -25,6 +26,8 @@ const CROWD: u64 = 12;
 const EARLY_BYTES: usize = 2 << 10;
 /// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
 const BYTES_PER_S: u64 = 128 << 10;
+/// What one cursor usually takes, with some to spare.
+const USUAL_BYTES: usize = 256;
 const TICK_BYTES: usize = 12 << 10;
 /// From each relay, so that one which lies can delay the others' states but not displace them.
 const HELD_BYTES: usize = 256 << 10;
@@ -53,19 +56,19 @@ pub struct Cursors {
 struct Cursor {
     header: Header,
     name: BaseName,
-    base: Bytes,
+    base: Box<[u8]>,
     came_at: Time,
     /// Empty until there is one.
-    patch: Bytes,
+    patch: Vec<u8>,
     patch_number: u32,
     session: Option<u64>,
     is_waiting: bool,
     is_base_shown: bool,
 }
 
-pub struct State {
+pub struct State<'a> {
     pub form: Form,
-    record: Bytes,
+    record: &'a [u8],
     session: Option<u64>,
     waited: Duration,
 }
@@ -84,13 +87,13 @@ pub struct Shown {
     pub wait_ms: u8,
 }
 
-impl State {
-    pub fn parse(board: BoardId, record: Bytes, session: Option<u64>, waited_ms: u8) -> Option<State> {
-        let form = match SignedPatch::parse(&record) {
+impl<'a> State<'a> {
+    pub fn parse(board: BoardId, record: &'a [u8], session: Option<u64>, waited_ms: u8) -> Option<State<'a>> {
+        let form = match SignedPatch::parse(record) {
             Some(patch) => Form::Patch(patch.base, patch.number),
             None => Form::Base(
-                Header::of(&record).filter(|it| it.kind == Kind::Presence)?,
-                BaseId::of(board, &record).name(),
+                Header::of(record).filter(|it| it.kind == Kind::Presence)?,
+                BaseId::of(board, record).name(),
             ),
         };
         Some(State { form, record, session, waited: Duration::from_millis(waited_ms.into()) })
@@ -98,8 +101,11 @@ impl State {
 }
 
 impl Cursor {
-    fn records(&self, with_base: bool) -> impl Iterator<Item = &Bytes> {
-        [&self.base, &self.patch].into_iter().skip((!with_base).into()).filter(|record| !record.is_empty())
+    fn records(&self, with_base: bool) -> impl Iterator<Item = &[u8]> {
+        [&self.base[..], &self.patch]
+            .into_iter()
+            .skip((!with_base).into())
+            .filter(|record| !record.is_empty())
     }
 
     fn bytes(&self) -> usize {
@@ -123,8 +129,9 @@ impl Cursors {
     }
 
     /// Trunks keep no order, so the state may be older than the one held.
-    pub fn hold(&mut self, source @ (relay, author): Source, state: State, viewers: u64, now: Time) {
+    pub fn hold(&mut self, source @ (relay, author): Source, state: State<'_>, viewers: u64, now: Time) {
         let held = self.held.get(&source);
+        let is_waiting = held.is_some_and(|held| held.is_waiting);
         let (is_newer, replaced_bytes) = match state.form {
             Form::Base(new, _) => (
                 held.is_none_or(|held| {
@@ -145,7 +152,7 @@ impl Cursors {
         let is_quiet = now - self.released_at > 2 * tick;
         let wanted_by = if is_quiet { now } else { now + tick.saturating_sub(state.waited) };
         self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
-        if !self.held.get(&source).is_some_and(|held| held.is_waiting) {
+        if !is_waiting {
             self.waiting.push_back(source);
         }
         match state.form {
@@ -153,9 +160,9 @@ impl Cursors {
                 let cursor = Cursor {
                     header,
                     name,
-                    base: state.record,
+                    base: state.record.into(),
                     came_at: now,
-                    patch: Bytes::new(),
+                    patch: Vec::new(),
                     patch_number: 0,
                     session: state.session,
                     is_waiting: true,
@@ -168,29 +175,34 @@ impl Cursors {
             }
             Form::Patch(_, number) => {
                 let cursor = self.held.get_mut(&source).expect("the patch is newer than its own");
-                (cursor.patch, cursor.patch_number) = (state.record, number);
+                state.record.clone_into(&mut cursor.patch);
+                // Only its length counts against the limit.
+                cursor.patch.shrink_to(2 * cursor.patch.len());
+                cursor.patch_number = number;
                 (cursor.session, cursor.is_waiting) = (state.session, true);
             }
         }
     }
 
     /// What viewers get now, unless it is better left for the next tick.
-    pub fn release(&mut self, now: Time) -> Option<Shown> {
+    pub fn release(&mut self, arena: &mut Arena, now: Time) -> Option<Shown> {
         let wait_ms = (self.due()? - now).as_millis() as u8;
         if now < self.rests_until || (wait_ms > 0 && self.has_more_waiting_than(EARLY_BYTES)) {
             return None;
         }
-        let (mut records, mut only_author) = (Vec::with_capacity(256), self.held[&self.waiting[0]].session);
-        while let Some(source) = self.waiting.pop_front_if(|_| records.len() < TICK_BYTES) {
-            let cursor = self.held.get_mut(&source).expect("one that waits is not forgotten");
-            cursor.records(!cursor.is_base_shown).for_each(|record| Records::push(&mut records, record));
-            (cursor.is_waiting, cursor.is_base_shown) = (false, true);
-            only_author = only_author.filter(|session| cursor.session == Some(*session));
-        }
+        let mut only_author = self.held[&self.waiting[0]].session;
+        let records = arena.write(TICK_BYTES.min(USUAL_BYTES * self.waiting.len()), |records| {
+            while let Some(source) = self.waiting.pop_front_if(|_| records.len() < TICK_BYTES) {
+                let cursor = self.held.get_mut(&source).expect("one that waits is not forgotten");
+                cursor.records(!cursor.is_base_shown).for_each(|record| Records::push(records, record));
+                (cursor.is_waiting, cursor.is_base_shown) = (false, true);
+                only_author = only_author.filter(|session| cursor.session == Some(*session));
+            }
+        });
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
         (self.released_at, self.rests_until) =
             (now, now + self.bytes.wait(now, CURSOR_BURST).max(CURSOR_GAP));
-        Some(Shown { records: Records(records.into()), only_author, wait_ms })
+        Some(Shown { records: Records(records), only_author, wait_ms })
     }
 
     /// These bases, each with its newest patch, as far as a tick would hold them.
@@ -212,7 +224,7 @@ impl Cursors {
             .named(own, name)
             .filter(|_| self.answered_bytes[peer.index()].wait(now, CURSOR_BURST).is_zero());
         let records: Vec<Bytes> =
-            cursor.into_iter().flat_map(|cursor| cursor.records(true)).cloned().collect();
+            cursor.into_iter().flat_map(|cursor| cursor.records(true)).map(Bytes::copy_from_slice).collect();
         self.answered_bytes[peer.index()].spend(
             now,
             records.iter().map(|record| record.len() as u64).sum(),

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use tessellate_wire::buffers::Arena;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::{Down, Filling, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Refusal, RelaySet, Time, encode};
+use tessellate_wire::{NodeId, Refusal, RelaySet, Time};
 
 use crate::beats::Haste;
 use crate::context::Context;
@@ -43,6 +44,7 @@ pub fn name_of(session: u64) -> u64 {
 pub struct Downlinks {
     /// For the gateway in this process.
     pub local: Vec<Down>,
+    pub arena: Arena,
     /// Links that have ended, whose sessions the owner has yet to forget.
     pub ended: Vec<LinkNumber>,
     /// Gateways whose trunk has much still to carry.
@@ -146,7 +148,8 @@ impl Downlinks {
     }
 
     pub fn reply(&mut self, session: u64, pace: Pace, message: &ToDevice) {
-        self.reply_encoded(session, pace, encode(message).into());
+        let message = self.arena.encode(message);
+        self.reply_encoded(session, pace, message);
     }
 
     pub fn reply_encoded(&mut self, session: u64, pace: Pace, message: Bytes) {

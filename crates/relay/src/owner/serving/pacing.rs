@@ -19,7 +19,7 @@ const WRITES_PER_S: u64 = 16_000;
 const LEAST_DELIVERIES_PER_S: u64 = 50;
 const FULL_BYTES: usize = 128 << 10;
 /// Room for a run's message without its records.
-pub const RUN_FIELD_BYTES: usize = 128;
+const RUN_FIELD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Pacing {

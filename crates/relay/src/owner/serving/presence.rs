@@ -35,8 +35,7 @@ impl<S: Store> Shared<S> {
         }
         let (now, own) = (self.cx.now(), self.cx.id.relay);
         let malformed = || Refusal::Malformed("this is not a presence record of this device".into());
-        let state =
-            State::parse(board, record.clone(), Some(caller.session), waited_ms).ok_or_else(malformed)?;
+        let state = State::parse(board, &record, Some(caller.session), waited_ms).ok_or_else(malformed)?;
         match Cursors::author_of(self.audiences.cursors(board).as_deref(), own, state.form) {
             Ok(author) if author == caller.device => {}
             Ok(_) => return Err(malformed()),
@@ -86,7 +85,7 @@ impl<S: Store> Shared<S> {
                 if self.confirm_viewers(from.relay, board, expects_viewers)
                     && record.len() <= MAX_RECORD_BYTES
                     && !self.awaits_revocation(from, &Topic::Board(board), revoked)
-                    && let Some(state) = State::parse(board, record, None, waited_ms)
+                    && let Some(state) = State::parse(board, &record, None, waited_ms)
                 {
                     match Cursors::author_of(self.audiences.cursors(board).as_deref(), from.relay, state.form)
                     {

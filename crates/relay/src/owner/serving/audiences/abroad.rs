@@ -7,8 +7,8 @@ use crate::owner::timers::REMIND_EVERY;
 
 impl Audiences {
     /// None if the board has no listener here, since nothing would remember their answers.
-    pub fn relays_with_viewers(&self, topic: &Topic) -> RelaySet {
-        let audience = self.by_topic.get(topic).filter(|_| matches!(topic, Topic::Board(_)));
+    pub fn relays_with_viewers(&mut self, topic: &Topic) -> RelaySet {
+        let audience = self.audience(topic).map(|it| &*it).filter(|_| matches!(topic, Topic::Board(_)));
         let has_viewers = |relay: &RelayId| audience.is_some_and(|it| !it.unviewed_at.contains(*relay));
         RelayId::ALL.into_iter().filter(has_viewers).collect()
     }
@@ -24,7 +24,7 @@ impl Audiences {
 
     /// A peer's records have waited for their batch, so it may have missed the word of a first viewer here.
     pub fn note_unforwarded(&mut self, topic: &Topic, now: Time) {
-        if let (Topic::Board(board), Some(audience)) = (topic, self.by_topic.get_mut(topic))
+        if let (Topic::Board(board), Some(audience)) = (topic, self.audience(topic))
             && !audience.live_links.is_empty()
             && now >= audience.may_remind_at
         {

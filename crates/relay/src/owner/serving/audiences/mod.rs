@@ -5,28 +5,24 @@ mod groups;
 
 use std::collections::BTreeSet;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
-use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Records;
-use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
 use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
-use super::pacing::{Pacing, RUN_FIELD_BYTES};
+use super::pacing::Pacing;
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
 use crate::owner::logs::Appended;
 use crate::owner::topics::further_board;
-
-const ENCODED_BYTES: usize = 32 << 10;
 
 /// When each board that holds presence back must let it go.
 type Ticks = BTreeSet<(Time, BoardId)>;
@@ -34,8 +30,6 @@ type Ticks = BTreeSet<(Time, BoardId)>;
 #[derive(Default)]
 pub struct Audiences {
     pub links: Downlinks,
-    /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
-    encoded: BytesMut,
     by_topic: IndexMap<Topic, Audience, MapHasher>,
     /// One record asks for its audience several times in a row. This place is checked before use.
     likely: usize,
@@ -108,6 +102,10 @@ impl Audiences {
             self.likely = self.by_topic.get_index_of(topic)?;
         }
         Some(self.likely)
+    }
+
+    fn audience(&mut self, topic: &Topic) -> Option<&mut Audience> {
+        self.find(topic).map(|index| &mut self.by_topic[index])
     }
 
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
@@ -206,14 +204,6 @@ impl Audiences {
         let (wait, was_holding) = (audience.pacing.wait(now), audience.pacing.is_holding());
         if wait.is_zero() && !was_holding {
             audience.spend(now);
-            let bytes = run.records.0.len() + 2 * RUN_FIELD_BYTES;
-            if !self.encoded.try_reclaim(bytes) {
-                self.encoded = BytesMut::with_capacity(bytes.max(ENCODED_BYTES));
-            }
-            let mut encoded = |message: ToDevice| {
-                encode_into(&message, &mut self.encoded);
-                self.encoded.split().freeze()
-            };
             let is_own = |records: &Records| {
                 let mut callers = audience.listeners.iter().map(|(caller, _)| caller);
                 let device =
@@ -222,8 +212,8 @@ impl Audiences {
             };
             let (message, for_author) =
                 audience.shorthand.shorten(topic, run, digests, author.is_some(), is_own);
-            let (message, for_author) = (encoded(message), for_author.map(encoded));
-            prefetch_room(self.encoded.spare_capacity_mut(), message.len());
+            let arena = &mut self.links.arena;
+            let (message, for_author) = (arena.encode(&message), for_author.map(|own| arena.encode(&own)));
             let author = author.map(|session| (session, for_author));
             audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
             return audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
@@ -260,13 +250,13 @@ impl Audiences {
         release.into_iter().chain(self.ticks.first().map(|(due, _)| *due)).min()
     }
 
-    pub(super) fn has_viewers(&self, board: BoardId) -> bool {
-        self.by_topic.get(&Topic::Board(board)).is_some_and(|audience| !audience.live_links.is_empty())
+    pub(super) fn has_viewers(&mut self, board: BoardId) -> bool {
+        self.find(&Topic::Board(board)).is_some_and(|index| !self.by_topic[index].live_links.is_empty())
     }
 
     /// `None` unless the board has viewers here.
     pub(super) fn cursors(&mut self, board: BoardId) -> Option<&mut Cursors> {
-        let audience = self.by_topic.get_mut(&Topic::Board(board))?;
+        let audience = self.audience(&Topic::Board(board))?;
         (!audience.live_links.is_empty()).then(|| &mut **audience.cursors.get_or_insert_default())
     }
 
@@ -275,14 +265,12 @@ impl Audiences {
         &mut self,
         board: BoardId,
         source: (RelayId, DeviceId),
-        state: State,
+        state: State<'_>,
         now: Time,
     ) {
         let topic = Topic::Board(board);
-        let Some(audience) = self.by_topic.get_mut(&topic).filter(|audience| audience.viewers() > 0) else {
-            return;
-        };
-        let viewers = audience.viewers();
+        let Some(audience) = self.find(&topic).map(|index| &mut self.by_topic[index]) else { return };
+        let viewers @ 1.. = audience.viewers() else { return };
         let cursors = audience.cursors.get_or_insert_default();
         let earlier = cursors.due();
         cursors.hold(source, state, viewers, now);
@@ -349,10 +337,11 @@ impl Audience {
     fn show_cursors(&mut self, links: &mut Downlinks, ticks: &mut Ticks, topic: Topic, now: Time) {
         let (Topic::Board(board), Some(cursors)) = (topic, &mut self.cursors) else { return };
         let earlier = cursors.due();
-        let Some(shown) = cursors.release(now) else { return };
+        let Some(shown) = cursors.release(&mut links.arena, now) else { return };
         reschedule(ticks, board, earlier, cursors.due());
-        let message =
-            encode(&ToDevice::Presence { board: shorthand::name_of(board), records: shown.records });
+        let message = links
+            .arena
+            .encode(&ToDevice::Presence { board: shorthand::name_of(board), records: shown.records });
         self.fan_out(
             links,
             topic,
