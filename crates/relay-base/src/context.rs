@@ -1,6 +1,6 @@
 //! What the gateway and the owner share: who this node is, the time, and the way out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use crate::{Limits, Status};
 
 /// A frame leaves early once it is this large.
 const FULL_FRAME_BYTES: usize = 64 * 1024;
+const SPARE_FRAMES: usize = 16;
 
 /// A device's connection. Never reused while the process lives.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,7 +77,9 @@ pub struct Context {
     pub arena: Arena,
     pub frames: BTreeMap<(NodeId, Lane), OpenFrame>,
     /// Those that leave in this turn, and wait for no beat.
-    pub hurried: BTreeSet<(NodeId, Lane)>,
+    pub hurried: Vec<(NodeId, Lane)>,
+    /// The buffers of frames that have left.
+    pub spare_frames: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -87,8 +90,14 @@ pub struct OpenFrame {
 }
 
 impl OpenFrame {
-    fn close(self, (to, lane): (NodeId, Lane)) -> Outgoing {
-        Outgoing::Peer { to, lane, frame: self.bytes.into(), is_awaited: self.is_awaited }
+    /// One copy costs less than growing a new buffer for the next frame.
+    fn close(mut self, (to, lane): (NodeId, Lane), spares: &mut Vec<Vec<u8>>) -> Outgoing {
+        let frame = Bytes::copy_from_slice(&self.bytes);
+        if spares.len() < SPARE_FRAMES {
+            self.bytes.clear();
+            spares.push(self.bytes);
+        }
+        Outgoing::Peer { to, lane, frame, is_awaited: self.is_awaited }
     }
 }
 
@@ -124,23 +133,36 @@ impl Context {
             return self.append(to, lane, haste, |frame| frame.extend_from_slice(message));
         }
         self.to_nodes.count(message);
-        self.outputs.extend(self.frames.remove(&(to, lane)).map(|earlier| earlier.close((to, lane))));
+        self.outputs.extend(
+            self.frames.remove(&(to, lane)).map(|earlier| earlier.close((to, lane), &mut self.spare_frames)),
+        );
         let is_awaited = haste > Haste::Unhurried;
         self.outputs.push_back(Outgoing::Peer { to, lane, frame: message.clone(), is_awaited });
     }
 
     pub fn hurry(&mut self, to: NodeId, lane: Lane) {
-        self.hurried.insert((to, lane));
+        if !self.hurried.contains(&(to, lane)) {
+            self.hurried.push((to, lane));
+        }
+    }
+
+    /// At the end of a turn. Those that were hurried leave too.
+    pub fn flush_with_hurried(&mut self, is_due: impl Fn(Lane) -> bool) {
+        let mut hurried = std::mem::take(&mut self.hurried);
+        self.flush(|to, lane| is_due(lane) || hurried.contains(&(to, lane)));
+        hurried.clear();
+        self.hurried = hurried;
     }
 
     /// Hands the driver the frames that pass `is_due`.
     pub fn flush(&mut self, is_due: impl Fn(NodeId, Lane) -> bool) {
         let due = self.frames.extract_if(.., |(to, lane), _| is_due(*to, *lane));
-        self.outputs.extend(due.map(|(way, frame)| frame.close(way)));
+        self.outputs.extend(due.map(|(way, frame)| frame.close(way, &mut self.spare_frames)));
     }
 
     fn append(&mut self, to: NodeId, lane: Lane, haste: Haste, write: impl FnOnce(&mut Vec<u8>)) {
-        let OpenFrame { bytes: frame, is_awaited } = self.frames.entry((to, lane)).or_default();
+        let empty = || OpenFrame { bytes: self.spare_frames.pop().unwrap_or_default(), is_awaited: false };
+        let OpenFrame { bytes: frame, is_awaited } = self.frames.entry((to, lane)).or_insert_with(empty);
         *is_awaited |= haste > Haste::Unhurried;
         let (earlier_bytes, is_awaited) = (frame.len(), *is_awaited);
         write(frame);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 use strum::{EnumIter, IntoEnumIterator};
 use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
@@ -164,19 +165,30 @@ impl Table {
     }
 
     pub fn key(self, id: &[u8]) -> Vec<u8> {
-        [&[self as u8], id].concat()
+        self.passing_key(id).into_vec()
+    }
+
+    fn passing_key(self, id: &[u8]) -> SmallVec<[u8; 96]> {
+        let mut key = SmallVec::from_slice(&[self as u8]);
+        key.extend_from_slice(id);
+        key
     }
 
     pub fn get<T: DeserializeOwned>(self, store: &(impl Store + ?Sized), id: &[u8]) -> Option<T> {
-        store.get(&self.key(id)).map(|row| parse(&row))
+        store.get(&self.passing_key(id)).map(|row| parse(&row))
     }
 
     pub fn put(self, store: &mut (impl Store + ?Sized), id: &[u8], value: &impl Serialize) {
-        store.put(&self.key(id), encode(value).into());
+        store.put(&self.passing_key(id), encode(value).into());
     }
 
     pub fn delete(self, store: &mut (impl Store + ?Sized), id: &[u8]) {
-        store.delete(&self.key(id));
+        store.delete(&self.passing_key(id));
+    }
+
+    /// See [`Store::take_back`].
+    pub fn take_back(self, store: &mut impl Store, id: &[u8]) {
+        store.take_back(&self.passing_key(id));
     }
 
     pub fn values<T: DeserializeOwned>(self, store: &(impl Store + ?Sized)) -> Vec<T> {

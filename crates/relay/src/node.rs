@@ -90,7 +90,8 @@ impl<S: Store> Node<S> {
             pool: Default::default(),
             arena: Default::default(),
             frames: BTreeMap::new(),
-            hurried: Default::default(),
+            hurried: Vec::new(),
+            spare_frames: Vec::new(),
         };
         let owner = Owner::new(cx, store, config.boot);
         Node {
@@ -373,10 +374,9 @@ impl<S: Store> Node<S> {
         }
         self.exchange_locally();
         self.gateway.sessions.write_due(&mut self.owner.shared.cx);
-        let hurried = std::mem::take(&mut self.owner.shared.cx.hurried);
-        self.owner.shared.cx.flush(|to, lane| match lane {
+        self.owner.shared.cx.flush_with_hurried(|lane| match lane {
             Lane::Control | Lane::Bulk => true,
-            Lane::Live => beat.batches || hurried.contains(&(to, lane)),
+            Lane::Live => beat.batches,
             Lane::Sessions => beat.links,
         });
         self.due = self.deadline().max(now);

@@ -62,6 +62,7 @@ pub use serving::lookup::{Found, Lookup};
 use serving::waiting_room::WaitingRoom;
 use serving::witness::{Prompted, Unsigned};
 pub use shared::Shared;
+use smallvec::SmallVec;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
@@ -617,7 +618,7 @@ impl<S: Store> Owner<S> {
 
     /// What a device waits for leaves at once. The rest rides along with the next batch.
     fn release_synced(&mut self) {
-        let mut hurried = Vec::new();
+        let mut hurried = SmallVec::<[_; 8]>::new();
         while let Some((to, lane, message, haste)) = self.shared.when_synced.poll() {
             if to == self.shared.cx.id {
                 self.handle_peer(to, message);

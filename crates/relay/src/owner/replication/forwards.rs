@@ -99,6 +99,9 @@ impl Forwards {
 fn join(rest: Instalment, forwards: BTreeMap<u16, (BatchEntry, bool)>) -> Option<Whole> {
     // Read as an outline, a stored forward could stand for any digest.
     let seal = rest.seal.filter(|seal| !seal.is_outline || forwards.is_empty())?;
+    if forwards.is_empty() {
+        return Some(Whole { batch: seal.around(rest.entries), held: Vec::new() });
+    }
     let (mut others, mut entries, mut held) = (rest.entries.into_iter(), Vec::new(), Vec::new());
     entries.reserve(others.len() + forwards.len());
     for (place, (entry, is_held)) in forwards {

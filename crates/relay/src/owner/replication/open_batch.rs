@@ -113,9 +113,10 @@ impl OpenBatch {
 
     /// The entries, and the leaves of their records in the same order.
     pub fn close(mut self) -> (Vec<BatchEntry>, Vec<Leaf>) {
-        self.parts.sort_by_cached_key(|part| part.entry);
+        self.parts.sort_unstable_by_key(|part| (part.entry, part.bytes.start, part.leaves.start));
         let (mut records, mut leaves) = (BytesMut::with_capacity(self.records.len()), Vec::new());
         leaves.reserve(self.leaves.len());
+        let mut closed = Vec::with_capacity(self.entries.len());
         let mut ahead = self.parts.iter().skip(PARTS_AHEAD);
         let parts = self.parts.chunk_by(|a, b| a.entry == b.entry);
         let entries = self.entries.into_iter().zip(parts).map(|((mut entry, _), parts)| {
@@ -128,7 +129,8 @@ impl OpenBatch {
             entry.run.records = Records(records.split().freeze());
             entry
         });
-        (entries.collect(), leaves)
+        closed.extend(entries);
+        (closed, leaves)
     }
 }
 

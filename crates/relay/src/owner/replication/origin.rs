@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, LogId, Records, Run};
-use tessellate_wire::merkle::Tree;
+use tessellate_wire::merkle::{Proof, Tree};
+use tessellate_wire::packed::Packer;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Instalment, Lane, PeerMessage, Seal};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Shards, Time, Topic, decode, encode};
@@ -40,6 +40,7 @@ pub struct Origin {
     /// Of the batch that was sealed last.
     last_size: Size,
     batched: usize,
+    packer: Packer,
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
@@ -81,6 +82,7 @@ impl Origin {
             open: Vec::new(),
             last_size: Size::default(),
             batched: 0,
+            packer: Packer::default(),
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
@@ -262,11 +264,11 @@ impl Origin {
             shared.topic(&topic).likely_entry = batch.push(entry, &run.records, head, leaves, likely);
             return head;
         }
-        let entries = vec![BatchEntry { run: run.clone(), ..entry.clone() }];
+        let forward = BatchEntry { run: run.clone(), ..entry.clone() };
         let place = batch.push(entry, &run.records, head, leaves, usize::MAX) as u16;
         batch.forwarded.push((place, viewed.iter().map(|peer| peer.relay).collect()));
-        let forward = Instalment { batch: batch.number, forwarded: vec![place], entries, seal: None };
-        let message = encode(&PeerMessage::Batch(forward)).into();
+        let message =
+            shared.cx.arena.encode(&self.packer.instalment(batch.number, &[place], [&forward], None));
         for peer in viewed {
             shared.cx.send_encoded(peer, Lane::Live, &message, Haste::Urgent);
             shared.cx.hurry(peer, Lane::Live);
@@ -412,15 +414,19 @@ impl Origin {
         if except.is_empty() {
             pledges.announce_covered(&shared.cx, &mut shared.store, root);
         }
-        let encoded = |instalment| {
-            let mut message = Vec::with_capacity(size.bytes);
-            encode_into(&PeerMessage::Batch(instalment), &mut message);
-            Bytes::from(message)
+        let Batch { entries, taken, hurried, is_outline } = sealed;
+        let seal = Seal { taken, hurried, is_outline };
+        let rest_for = |(peer, _): &(NodeId, _)| {
+            let places = forwarded.iter().filter(|(_, to)| to.contains(peer.relay)).map(|(place, _)| *place);
+            let places: SmallVec<[u16; 32]> = places.collect();
+            places.first()?;
+            let rest = (0..).zip(&entries).filter(|(place, _)| places.binary_search(place).is_err());
+            let rest = self.packer.instalment(number, &places, rest.map(|(_, entry)| entry), Some(&seal));
+            Some(shared.cx.arena.encode(&rest))
         };
-        let rests =
-            unanswered.iter().map(|(peer, _)| rest_for(peer.relay, &sealed, number, &forwarded).map(encoded));
-        let rests: SmallVec<[Option<Bytes>; 4]> = rests.collect();
-        let message = encoded(sealed.into());
+        // The batch without what has been forwarded to each peer, unless that is nothing.
+        let rests: SmallVec<[Option<Bytes>; 4]> = unanswered.iter().map(rest_for).collect();
+        let message = Bytes::from(encode(&self.packer.instalment(0, &[], &entries, Some(&seal))));
         for ((peer, sent_at), rest) in unanswered.iter_mut().zip(&rests) {
             let progress = self.progress.entry(*peer).or_default();
             let recipient = peers.iter().find(|(recipient, _)| recipient == peer);
@@ -443,8 +449,8 @@ impl Origin {
         let unbacked = those(|leaf| !leaf.is_excepted && leaf.session.is_some());
         let own = Stored { root, except: those(|leaf| leaf.is_excepted || leaf.session.is_none()), stale };
 
-        let mut sessions: Vec<(u64, u16)> =
-            (0..).zip(&leaves).filter_map(|(index, leaf)| Some((leaf.session?, index))).collect();
+        let mut sessions: Vec<(u64, u16)> = Vec::with_capacity(leaves.len());
+        sessions.extend((0..).zip(&leaves).filter_map(|(index, leaf)| Some((leaf.session?, index))));
         sessions.sort_unstable();
         let by_session = sessions.chunk_by(|a, b| a.0 == b.0).map(|own| Author {
             session: own[0].0,
@@ -455,7 +461,8 @@ impl Origin {
         });
         // A device that resends the very same records makes the same root. The newer batch takes over, with the
         // earlier one's authors, since it may be from the session that the device has left.
-        let mut authors: Vec<Author> = by_session.collect();
+        let mut authors = Vec::with_capacity(sessions.len());
+        authors.extend(by_session);
         let earlier = self.sent.get_mut(&root).into_iter().flat_map(|earlier| earlier.authors.drain(..));
         let is_other = |author: &Author| sessions.binary_search_by_key(&author.session, |it| it.0).is_err();
         authors.extend(earlier.filter(is_other).take(MAX_BATCH_RECORDS));
@@ -488,17 +495,6 @@ fn outline_of(message: &[u8], tree: &Tree) -> Bytes {
     encode(&PeerMessage::Batch(seal.around(entries).into_outline(tree.leaves()).into())).into()
 }
 
-/// The batch without what has been forwarded to the relay, unless that is nothing.
-fn rest_for(relay: RelayId, batch: &Batch, number: u32, forwarded: &[(u16, RelaySet)]) -> Option<Instalment> {
-    let forwarded: Vec<u16> =
-        forwarded.iter().filter(|(_, to)| to.contains(relay)).map(|(place, _)| *place).collect();
-    forwarded.first()?;
-    let rest = (0..).zip(&batch.entries).filter(|(place, _)| forwarded.binary_search(place).is_err());
-    let entries = rest.map(|(_, entry)| entry.clone()).collect();
-    let seal = Some(Seal { taken: batch.taken.clone(), hurried: batch.hurried, is_outline: false });
-    Some(Instalment { batch: number, forwarded, entries, seal })
-}
-
 impl SentBatch {
     fn unsaved_authors(&self) -> usize {
         self.authors.iter().filter(|author| author.signers < SAVED_RELAYS).count()
@@ -522,7 +518,7 @@ impl SentBatch {
     fn tell_authors(&mut self, links: &mut Downlinks) {
         let SentBatch { tree, authors, receipts, .. } = self;
         let Some(newest) = receipts.last() else { return };
-        let mut further: Option<Bytes> = None;
+        let (mut further, mut saved) = (None::<Bytes>, None);
         authors.retain_mut(|author| {
             // Honest relays list their exceptions in order, and the author checks for itself.
             let signers_of = |leaf: &u16| {
@@ -536,12 +532,17 @@ impl SentBatch {
                 let is_awaited = author.signers < SAVED_RELAYS || author.awaits_settling;
                 let pace = if is_awaited { Pace::Soon } else { Pace::Lazy };
                 let message =
-                    further.get_or_insert_with(|| encode(&ToDevice::Receipt(newest.clone())).into());
+                    further.get_or_insert_with(|| links.arena.encode(&ToDevice::Receipt(newest.clone())));
                 links.reply_encoded(author.session, pace, message.clone());
             } else if most >= SAVED_RELAYS {
                 author.is_told = true;
-                let proof = SavedProof { records: tree.prove(&author.leaves), receipts: receipts.clone() };
-                links.reply(author.session, Pace::Soon, &ToDevice::Saved(proof));
+                let empty =
+                    || ToDevice::Saved(SavedProof { records: Proof::default(), receipts: receipts.clone() });
+                let message = saved.get_or_insert_with(empty);
+                if let ToDevice::Saved(proof) = message {
+                    tree.prove_into(&author.leaves, &mut proof.records);
+                }
+                links.reply(author.session, Pace::Soon, message);
             }
             author.signers = fewest;
             fewest < SETTLED_RELAYS

@@ -158,8 +158,7 @@ impl Pledges {
 
     fn close_if_covered(&mut self, store: &mut impl Store, root: &Hash) {
         if let Some(open) = self.open.get(root).filter(|open| open.covered_by.len() >= OTHER_HOLDERS) {
-            (0..=open.receipts)
-                .for_each(|row| store.take_back(&Table::Pledges.key(&row_id(open.number, row))));
+            (0..=open.receipts).for_each(|row| Table::Pledges.take_back(store, &row_id(open.number, row)));
             self.open.remove(root);
         }
     }
@@ -261,8 +260,11 @@ impl Pledges {
     }
 }
 
-fn row_id(number: u64, row: u16) -> Vec<u8> {
-    [&number.to_be_bytes()[..], &row.to_be_bytes()].concat()
+fn row_id(number: u64, row: u16) -> [u8; 10] {
+    let mut id = [0; 10];
+    id[..8].copy_from_slice(&number.to_be_bytes());
+    id[8..].copy_from_slice(&row.to_be_bytes());
+    id
 }
 
 fn number_of(key: &[u8]) -> u64 {
