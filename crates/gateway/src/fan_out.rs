@@ -1,6 +1,7 @@
 //! Passing owners' messages on to devices, without letting a slow one build a queue.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
@@ -28,20 +29,28 @@ impl Gateway {
     pub fn handle_downs(&mut self, cx: &mut Context, from: NodeId, messages: &mut Vec<Down>) {
         let mut messages = messages.drain(..);
         while !messages.as_slice().is_empty() {
-            for message in messages.as_slice().iter().take(PREFETCHED_AT_ONCE) {
-                if let Down::FanOut { topic, .. } = message {
-                    prefetch_entry(&self.audiences, guess_index(&self.audiences, topic));
-                }
-            }
-            for message in messages.as_slice().iter().take(PREFETCHED_AT_ONCE) {
-                if let Down::Reply { session, .. } | Down::FanOut { author: Some(session), .. } = message {
-                    self.sessions.prefetch_named(*session);
-                }
-            }
+            self.prefetch_for(&messages.as_slice()[..PREFETCHED_AT_ONCE.min(messages.len())]);
             messages
                 .by_ref()
                 .take(PREFETCHED_AT_ONCE)
                 .for_each(|message| self.handle_down(cx, from, message));
+        }
+    }
+
+    /// Their misses of the processor's cache then overlap.
+    fn prefetch_for(&self, messages: &[Down]) {
+        let mut guesses = SmallVec::<[usize; PREFETCHED_AT_ONCE]>::new();
+        for message in messages {
+            if let Down::FanOut { topic, .. } = message {
+                guesses.push(guess_index(&self.audiences, topic));
+            }
+            if let Down::Reply { session, .. } | Down::FanOut { author: Some(session), .. } = message {
+                self.sessions.prefetch_named(*session);
+            }
+        }
+        guesses.iter().for_each(|guess| prefetch_entry(&self.audiences, *guess));
+        for (_, audience) in guesses.iter().filter_map(|guess| self.audiences.get_index(*guess)) {
+            audience.iter().take(SESSIONS_AHEAD).for_each(|(id, _)| self.sessions.prefetch(*id));
         }
     }
 
@@ -126,7 +135,6 @@ impl Gateway {
         let audience = self.audiences.get(&topic).map_or(&[][..], |audience| audience);
         cx.heavy_groups
             .count_topic(&topic, audience.len().saturating_sub(author.is_some().into()) * message.len());
-        audience.iter().take(SESSIONS_AHEAD).for_each(|(id, _)| self.sessions.prefetch(*id));
         for (nth, &(id, _)) in audience.iter().enumerate().filter(|(_, (_, seated_by))| *seated_by == owner) {
             audience.get(nth + SESSIONS_AHEAD).inspect(|(id, _)| self.sessions.prefetch(*id));
             let own = author.filter(|(author, _)| *author == id).map(|(_, own)| own);

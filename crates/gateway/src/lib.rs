@@ -64,7 +64,7 @@ pub struct Gateway {
     /// One for each [`Outgoing::GatewayJob`].
     pub jobs: VecDeque<Admission>,
     /// The sessions that get each topic's live records, each with the owner that let it.
-    audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 2]>, MapHasher>,
+    audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 6]>, MapHasher>,
     sessions_of: Map<DeviceId, usize>,
     blocked_users: BTreeSet<UserId>,
     outlook: Outlook,

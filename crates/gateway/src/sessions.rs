@@ -180,6 +180,11 @@ impl Sessions {
         self.open.prefetch(SessionId(name >> RESTART_BITS), std::mem::offset_of!(Session, subscribed));
     }
 
+    /// With all that a request looks at.
+    pub fn prefetch_whole(&self, id: SessionId) {
+        self.open.prefetch(id, size_of::<Session>());
+    }
+
     pub fn len(&self) -> usize {
         self.open.len()
     }

@@ -118,6 +118,11 @@ impl<S: Store> Node<S> {
         self.gateway.handle_connected(&mut self.owner.shared.cx)
     }
 
+    /// The session's socket is about to be read. Its state can meanwhile be fetched into the processor's cache.
+    pub fn expect_device_frame(&self, session: SessionId) {
+        self.gateway.sessions.prefetch_whole(session);
+    }
+
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
         self.owner.shared.cx.scheduler.charge_unqueued(frame_cost(frame));
         self.gateway.handle_frame(&mut self.owner.shared.cx, session, frame);

@@ -28,9 +28,7 @@ pub struct Bank {
 pub enum Order {
     Insert(Box<Connection>),
     /// Once, so that no connection can crowd out the rest.
-    Read {
-        has_hung_up: bool,
-    },
+    Read(Readiness),
     Send(Bytes),
     /// Sends a chaser, unless another write has followed this one.
     Chase(WriteNumber),
@@ -40,6 +38,14 @@ pub enum Order {
     /// the connection, and the device might never see why.
     Close,
     Remove,
+}
+
+/// What else is known of a socket that has something to read.
+#[derive(Clone, Copy, Default)]
+pub struct Readiness {
+    pub has_hung_up: bool,
+    /// The read then also does what [`Order::Resume`] does.
+    pub has_room: bool,
 }
 
 /// What came of orders, in order.
@@ -90,7 +96,8 @@ impl Bank {
         let mut ending = None;
         match order {
             Order::Insert(_) => unreachable!("it was handled above"),
-            Order::Read { has_hung_up } => {
+            Order::Read(Readiness { has_hung_up, has_room }) => {
+                connection.is_blocked &= !has_room;
                 connection.has_hung_up |= has_hung_up;
                 ending = read(session, connection, scratch, outcome).err();
                 if connection.unfinished_bytes() > SMALL_MESSAGE_BYTES

@@ -70,7 +70,7 @@ mod tests {
         let helpers = Helpers::start(1, &desks, move || said.send(()).unwrap()).unwrap();
         let mut device = connect(&desks[0]);
         device.write_all(b"\x82\x84\0\0\0\0edit").unwrap();
-        desks[0].leave(&mut vec![(SessionId(1), Order::Read { has_hung_up: false })]);
+        desks[0].leave(&mut vec![(SessionId(1), Order::Read(Default::default()))]);
         helpers.wake(1);
         heard.recv().unwrap();
         desks[0].collect(&mut outcome);

@@ -28,7 +28,7 @@ use tessellate_relay::{Node, SessionId};
 use tessellate_storage::Store;
 use tessellate_wire::limits::CHASE_AFTER;
 
-use bank::{Bank, Notice, Order, Outcome};
+use bank::{Bank, Notice, Order, Outcome, Readiness};
 use chasing::WriteNumber;
 use connection::Connection;
 use desk::{Desk, Orders, Tools};
@@ -41,6 +41,8 @@ use crate::timers::{COLLECT_AFTER, HELP_OVERDUE, LINGER, LONG_TURN};
 
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
+/// More sessions than this would not stay in the processor's cache until their frames come.
+const EXPECTED_PER_TURN: usize = 128;
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 4;
 /// Its wake-up then adds about a tenth to their cost. A call is an order, or [`BYTES_PER_CALL`] more of a write.
@@ -65,8 +67,9 @@ pub struct Devices {
     tools: Tools,
     outcome: Outcome,
     open: usize,
-    /// With whether the device has hung up.
-    unread: IndexMap<SessionId, bool, foldhash::fast::RandomState>,
+    /// Those whose reads have been ordered in this turn.
+    reading: Vec<SessionId>,
+    unread: IndexMap<SessionId, Readiness, foldhash::fast::RandomState>,
     closing: VecDeque<(Instant, SessionId)>,
     chased: VecDeque<(Instant, SessionId, WriteNumber)>,
 }
@@ -87,6 +90,7 @@ impl Devices {
             tools: Tools::new(),
             outcome: Outcome::default(),
             open: 0,
+            reading: Vec::new(),
             unread: IndexMap::default(),
             closing: VecDeque::new(),
             chased: VecDeque::new(),
@@ -113,9 +117,11 @@ impl Devices {
         let session = SessionId(event.token().0 as u64);
         let has_hung_up = event.is_read_closed() || event.is_error();
         if event.is_readable() || has_hung_up {
-            *self.unread.entry(session).or_default() |= has_hung_up;
-        }
-        if event.is_writable() {
+            // Nearly every event says that there is room, which is not worth an order of its own.
+            let readiness = self.unread.entry(session).or_default();
+            readiness.has_hung_up |= has_hung_up;
+            readiness.has_room |= event.is_writable();
+        } else if event.is_writable() {
             self.order(session, Order::Resume);
         }
     }
@@ -126,8 +132,9 @@ impl Devices {
             self.order(session, Order::Remove);
         }
         let mut unread = std::mem::take(&mut self.unread);
-        for (session, has_hung_up) in unread.drain(..unread.len().min(READS_PER_TURN)) {
-            self.order(session, Order::Read { has_hung_up });
+        for (session, readiness) in unread.drain(..unread.len().min(READS_PER_TURN)) {
+            self.reading.push(session);
+            self.order(session, Order::Read(readiness));
         }
         self.unread = unread;
         self.hand_over(CALLS_PER_HELPER);
@@ -135,6 +142,9 @@ impl Devices {
 
     /// Does the reads unless they are left to helpers, and passes on all that has been read.
     pub fn finish_reading<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+        for session in self.reading.drain(..).take(EXPECTED_PER_TURN) {
+            core.expect_device_frame(session);
+        }
         self.go_round(core, now, !self.is_helped);
         // Meanwhile helpers have finished most of the desks that were passed over.
         self.collect(core, now);

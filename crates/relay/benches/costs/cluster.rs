@@ -181,6 +181,9 @@ fn turn(core: &mut Node<SimStore>, arrivals: &mut Arrivals, outputs: &mut Vec<Ou
     for (from, lane, frame) in &arrivals.from_peers {
         core.handle_peer_frame(*from, *lane, frame);
     }
+    for (session, _) in &arrivals.from_devices {
+        core.expect_device_frame(*session);
+    }
     for (session, frame) in &arrivals.from_devices {
         core.handle_device_frame(*session, frame);
     }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
 use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::prefetch::prefetch;
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{BoardId, Hash, RelayId, Set, Time, Topic};
 
@@ -81,6 +82,12 @@ impl TopicState {
             Some(span) => span.head = head,
             None => self.logs.push(LogSpan { log, base: Head::START, head }),
         }
+    }
+
+    /// What an append touches outside the state itself.
+    pub fn prefetch_logs(&self) {
+        prefetch(&self.logs[..]);
+        self.recent.prefetch();
     }
 
     /// Rises whenever a log grows.

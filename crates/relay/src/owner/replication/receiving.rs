@@ -15,6 +15,7 @@ use super::copies::{Copy, Kept, Place, Waiting};
 use super::forwards::Whole;
 use super::parked::{Need, Slot};
 use crate::owner::Owner;
+use crate::owner::lookahead::Coming;
 use crate::owner::repair::pulls::{self, Answer};
 use crate::scheduler::Class;
 
@@ -61,7 +62,7 @@ impl<S: Store> Owner<S> {
         self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.copies.forget(&mut self.shared, &copy.id());
-        let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
+        let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| (entry.topic, Coming::Copy)));
         for (index, (entry, mut place)) in batch.entries.iter().zip(places).enumerate() {
             self.shared.step_to(&lookahead, index);
             place.is_held = held.binary_search(&index).is_ok();

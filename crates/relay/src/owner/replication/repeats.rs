@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::device::Stub;
 use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::prefetch::prefetch;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{Hash, Topic};
 
@@ -52,6 +53,13 @@ impl Recent {
             }
             marks.push_back(mark_of(&digest.0));
             *end += 1;
+        }
+    }
+
+    pub fn prefetch(&self) {
+        match &self.logs[..] {
+            [only] => _ = only.marks.back().inspect(|last| prefetch(*last)),
+            several => prefetch(several),
         }
     }
 

@@ -14,6 +14,7 @@ use super::audiences::Seat;
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
+use crate::owner::lookahead::Coming;
 use crate::owner::retention::allowances::{charge_group, charge_handed_in};
 use crate::owner::revocations::SUSPENDED;
 use crate::timers::RATE_BURST;
@@ -30,13 +31,12 @@ impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: &mut Vec<Up>) {
         let mut messages = messages.drain(..);
         while !messages.as_slice().is_empty() {
-            let topics = messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submitted_to);
-            let (lookahead, mut submissions) = (self.shared.look_ahead(topics), 0);
+            let topics = messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(live_topic);
+            let (lookahead, mut live) = (self.shared.look_ahead(topics), 0);
             for message in messages.by_ref().take(UPS_AT_ONCE) {
-                if submitted_to(&message).is_some() {
-                    self.shared.step_to(&lookahead, submissions);
-                    self.shared.prefetch_access(&lookahead, submissions);
-                    submissions += 1;
+                if live_topic(&message).is_some() {
+                    self.shared.step_to(&lookahead, live);
+                    live += 1;
                 }
                 self.handle_up(link, message);
             }
@@ -473,7 +473,12 @@ fn rated_as(topic: Topic) -> Topic {
     if let Topic::Board(board) = topic { Topic::of_group(board.group) } else { topic }
 }
 
-fn submitted_to(message: &Up) -> Option<&Topic> {
-    let Up::Request { request: Request::Submit { topic, .. }, .. } = message else { return None };
-    Some(topic)
+fn live_topic(message: &Up) -> Option<(Topic, Coming)> {
+    match message {
+        Up::Request { request: Request::Submit { topic, .. }, .. } => Some((*topic, Coming::Edit)),
+        Up::Request { request: Request::Presence { board, .. }, .. } => {
+            Some((Topic::Board(*board), Coming::Cursor))
+        }
+        _ => None,
+    }
 }

@@ -12,6 +12,7 @@ use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Records;
+use tessellate_wire::prefetch::{guess_index, prefetch, prefetch_entry};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
 use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Time, Topic, encode};
@@ -34,6 +35,8 @@ pub struct Audiences {
     /// One record asks for its audience several times in a row. This place is checked before use.
     likely: usize,
     by_session: Map<u64, SessionTopics>,
+    /// Apart from that, since every edit asks and few sessions have any.
+    blocked: Map<u64, Blocked>,
     /// Those that have an audience.
     further_boards: BTreeSet<BoardId>,
     /// The sessions that are owed a hint at the group's next news.
@@ -78,7 +81,6 @@ struct Audience {
 #[derive(Default)]
 struct SessionTopics {
     subscribed: Set<Topic>,
-    blocked: Blocked,
 }
 
 impl Seat {
@@ -106,6 +108,30 @@ impl Audiences {
 
     fn audience(&mut self, topic: &Topic) -> Option<&mut Audience> {
         self.find(topic).map(|index| &mut self.by_topic[index])
+    }
+
+    /// Where the topic's audience probably is. Only speed may depend on that.
+    pub fn guess(&self, topic: &Topic) -> usize {
+        guess_index(&self.by_topic, topic)
+    }
+
+    /// The next audience that is asked for is probably there.
+    pub fn expect(&mut self, guess: usize) {
+        self.likely = guess;
+    }
+
+    /// One link of the [chain](crate::owner::lookahead).
+    pub fn prefetch(&self, guess: usize, link: usize, is_for_records: bool) {
+        match (link, self.by_topic.get_index(guess)) {
+            (0, _) => prefetch_entry(&self.by_topic, guess),
+            (1, Some((_, audience))) => {
+                audience.cursors.as_deref().inspect(|cursors| prefetch(*cursors));
+                if is_for_records {
+                    audience.shorthand.prefetch();
+                }
+            }
+            _ => {}
+        }
     }
 
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
@@ -156,6 +182,7 @@ impl Audiences {
     }
 
     pub fn forget(&mut self, session: u64) {
+        self.blocked.remove(&session);
         for topic in self.by_session.remove(&session).unwrap_or_default().subscribed {
             self.vacate(topic, session);
         }
@@ -172,12 +199,13 @@ impl Audiences {
 
     /// Returns how many topics the session now has blocked.
     pub fn block(&mut self, topic: Topic, session: u64) -> usize {
-        self.by_session.entry(session).or_default().blocked.block(topic)
+        self.by_session.entry(session).or_default();
+        self.blocked.entry(session).or_default().block(topic)
     }
 
     /// Whether a submission must be ignored, because an earlier one was refused.
     pub fn stays_blocked(&mut self, topic: &Topic, session: u64, is_resend: bool) -> bool {
-        self.by_session.get_mut(&session).is_some_and(|topics| topics.blocked.holds_back(topic, is_resend))
+        self.blocked.get_mut(&session).is_some_and(|blocked| blocked.holds_back(topic, is_resend))
     }
 
     pub fn deliver(
