@@ -77,6 +77,7 @@ struct Liar {
 
 impl World {
     /// Makes the relay tell each of these lies at this share of its chances, until [`World::stop_tampering`].
+    #[track_caller]
     pub fn make_liar(&mut self, relay: RelayId, lies: &[Lie], chance: f64) {
         self.note(format_args!("FAULT {:?} tells {lies:?} with chance {chance}", Place::from(relay)));
         self.distrust(relay);

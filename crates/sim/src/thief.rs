@@ -43,6 +43,7 @@ impl Theft {
 
 impl World {
     /// The device hears no more of its user's directory, until [`World::stop_tampering`].
+    #[track_caller]
     pub fn deafen(&mut self, device: Dev) {
         self.tamper(move |packet| match &packet.message {
             Message::ToDevice(

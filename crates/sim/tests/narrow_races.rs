@@ -57,13 +57,12 @@ fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
 
     let (topic, sent) = (Topic::Board(group.first_board()), Rc::new(Cell::new(None)));
     let digest = sent.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
             && packet.from == eve.into()
         {
             digest.set(digest.get().or(records.iter().next().map(|record| Record::digest(&topic, record))));
         }
-        Fate::Deliver
     });
     world.set(eve, group, "late", "yes");
     world.run_for(ms(1_000));
@@ -175,10 +174,9 @@ fn an_edit_is_not_saved_without_what_it_builds_on() {
     world.isolate(relay(0));
     let has_receipts = Rc::new(Cell::new(false));
     let seen = has_receipts.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let is_saved = matches!(packet.message, Message::ToDevice(ToDevice::Saved(_)));
         seen.update(|seen| seen || (is_saved && packet.to == bob.into()));
-        Fate::Deliver
     });
     let edit = world.set(bob, group, "key", "second");
     world.run_for(ms(600));

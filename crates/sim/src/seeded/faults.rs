@@ -72,6 +72,7 @@ impl Faults {
     pub fn begin(plan: &Plan, spared: [UserId; 2], world: &mut World, rng: &mut Rng) -> Faults {
         if let Some(liar) = &plan.liar {
             world.make_liar(liar.relay, &liar.lies, liar.chance);
+            world.allow_idle_tamper();
             let victims = some(rng, &world.devices(), 0.5);
             victims.into_iter().for_each(|device| world.prefer_relay(device, liar.relay));
         }

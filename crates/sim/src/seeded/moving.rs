@@ -55,6 +55,7 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
             Message::Peer(PeerMessage::Endorsement(_)) => Fate::Drop,
             _ => Fate::Deliver,
         });
+        world.allow_idle_tamper();
     }
     for step in 0..STEPS {
         faults.step(&mut world, &mut dice.next("faults"));

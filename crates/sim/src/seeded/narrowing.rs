@@ -11,7 +11,7 @@ use tessellate_wire::{Map, Rng, StreamId};
 
 use super::work::Work;
 use super::{Plan, pick, some};
-use crate::{Dev, Fate, Message, World, ms, time_for};
+use crate::{Dev, Message, World, ms, time_for};
 
 const RATES_KBIT_S: [u64; 3] = [64, 256, 500];
 const LAST_UPLOAD_BYTES: usize = 150_000;
@@ -75,7 +75,7 @@ impl Narrowing {
 fn watch_snapshots(device: Dev, world: &mut World) -> Rc<RefCell<Map<(StreamId, u64), usize>>> {
     let chunks = Rc::new(RefCell::new(Map::default()));
     let (seen, mut firsts) = (chunks.clone(), Map::default());
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })) = &packet.message
             && packet.from == device.into()
         {
@@ -86,7 +86,6 @@ fn watch_snapshots(device: Dev, world: &mut World) -> Rc<RefCell<Map<(StreamId, 
                     .then_some(((stream, sequence), record.len()))
             }));
         }
-        Fate::Deliver
     });
     chunks
 }

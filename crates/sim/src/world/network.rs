@@ -192,7 +192,7 @@ impl World {
             let original = self.is_tracing.then(|| packet.message.clone());
             let mut copies = 1;
             for tamperer in &mut self.network.tamperers {
-                match tamperer(&mut packet) {
+                match tamperer.see(&mut packet) {
                     Fate::Deliver => {}
                     Fate::Drop => copies = 0,
                     Fate::Duplicate => copies *= 2,

@@ -133,7 +133,7 @@ fn relays_that_keep_stuttering_move_a_device_ever_more_rarely() {
 fn a_relay_that_is_cut_off_itself_warns_nobody() {
     for seed in 0..6 {
         let (mut world, [ann, _], _) = pair(Setup::new(seed));
-        let warnings = meter(&mut world, move |packet| {
+        let warnings = world.meter_or_none(move |packet| {
             usize::from(matches!(crate::message_to(packet, ann), Some(ToDevice::Unheard(_))))
         });
         cut_from_peers(&mut world, relay(1));

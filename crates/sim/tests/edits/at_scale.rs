@@ -42,7 +42,7 @@ fn pausing_one_of_32_owners_disturbs_no_other_shard() {
     let owners = closed.iter().map(|closed| owner(&world, 0, *closed));
     let paused = owners.max_by_key(|node| ![gateway, owner(&world, 0, group)].contains(node)).unwrap();
     let shards = world.federation().node(paused).unwrap().shards.clone();
-    let needless = meter(&mut world, move |packet| {
+    let needless = world.meter_or_none(move |packet| {
         subscribed_by(packet, ann).filter(|topic| !shards.contains(&topic.shard().0)).count()
     });
     world.pause(paused);

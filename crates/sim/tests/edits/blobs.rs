@@ -32,11 +32,10 @@ pub fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
 fn watch_uploads(world: &mut World, device: Dev) -> Rc<Cell<Option<BlobId>>> {
     let latest = Rc::new(Cell::new(None));
     let seen = latest.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) = request_from(packet, device) {
             seen.set(Some(*blob));
         }
-        Fate::Deliver
     });
     latest
 }

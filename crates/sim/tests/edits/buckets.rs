@@ -11,7 +11,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{BlobId, GroupId, NodeId, RelayId, Topic};
 
-use crate::{add_member, meter, pin, team};
+use crate::{add_member, pin, team};
 
 /// Three objects.
 const SIZE: usize = 5 << 20;
@@ -174,7 +174,7 @@ fn a_move_copies_no_object_and_hands_over_what_is_pinned() {
     let (mut world, ann, group, old) = stored(7);
     world.bucket(relay(1)).failing_share = 1.0;
     let pinned = attach(&mut world, ann, group);
-    let copied = meter(&mut world, move |packet| match &packet.message {
+    let copied = world.meter_or_none(move |packet| match &packet.message {
         Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
             let of_old =
                 pages.iter().filter(|page| page.holding.topic == Topic::Blob(group.first_board(), old));

@@ -13,6 +13,7 @@ use crate::synced::{has_when_synced, is_synced, save_at_two};
 use crate::{cut_from_peers, message_to, meter, move_to, pin, request_from, team};
 
 /// No relay gets a record from these, until [`World::stop_tampering`].
+#[track_caller]
 pub fn keep_records_at(world: &mut World, seats: &'static [usize]) {
     world.tamper(move |packet| {
         let is_one = |place: Place| seats.iter().any(|seat| place.relay() == Some(relay(*seat)));

@@ -259,7 +259,7 @@ fn an_idle_device_is_nearly_silent() {
     let pings = meter(&mut world, move |packet| {
         usize::from(packet.from == Place::from(ann) && is_ping(&packet.message))
     });
-    let others = meter(&mut world, move |packet| {
+    let others = world.meter_or_none(move |packet| {
         usize::from(packet.from == Place::from(ann) && !is_ping(&packet.message))
     });
     world.run_for(Duration::from_secs(450));
@@ -302,9 +302,8 @@ fn a_device_that_was_frozen_does_not_blame_its_relay() {
     let ([ann, _], group) = team(&mut world);
     // By then both have dialled their standbys.
     world.run_for(Duration::from_secs(30));
-    let hellos = meter(&mut world, |packet| {
-        usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))))
-    });
+    let hellos = world
+        .meter_or_none(|packet| usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_)))));
     let edit = world.set(ann, group, "key", "1");
     world.pause(ann);
     world.run_for(Duration::from_secs(30));
@@ -327,7 +326,7 @@ fn when_every_relay_is_slow_devices_stop_moving() {
         }
         Message::ToDevice(_) => Fate::Delay(ms(2500)),
     });
-    let hellos = meter(&mut world, move |packet| {
+    let hellos = world.meter_or_none(move |packet| {
         usize::from(
             packet.from == Place::from(ann) && matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))),
         )

@@ -130,6 +130,7 @@ fn a_device_that_was_offline_dials_its_boards_gateway_first() {
         world.run_for(Duration::from_secs(100 + 10 * seed));
         world.reset_connections(ann);
         come_back(&mut world, ann, |_| Fate::Deliver);
+        world.allow_idle_tamper();
         world.run_until("it is online", |world| relay_of(world, ann).is_some());
         let owner = world.federation().owner(relay(0), group.shard());
         assert!(

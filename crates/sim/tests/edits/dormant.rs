@@ -60,7 +60,7 @@ fn a_removed_device_that_names_the_groups_present_state_gets_no_hint() {
     world.run_for(ms(20_000));
     let topics = vec![Dormant::at(Topic::of_group(group), Some(epoch), logs_at(&mut world, relay(1), group))];
     let [hints, refusals] = [true, false].map(|is_hint| {
-        meter(&mut world, move |packet| match message_to(packet, bob) {
+        world.meter_or_none(move |packet| match message_to(packet, bob) {
             Some(ToDevice::Changed { topic }) if is_hint => topic.group().is_some().into(),
             Some(ToDevice::Refused { .. }) => (!is_hint).into(),
             _ => 0,
@@ -86,7 +86,7 @@ fn cost_of_moving_300_groups(is_restarted: bool) -> [usize; 3] {
         world.close(ann, *group);
     }
     world.run_for(ms(60_000));
-    let subscriptions = meter(&mut world, move |packet| {
+    let subscriptions = world.meter_or_none(move |packet| {
         matches!(request_from(packet, ann), Some(Request::Subscribe { topic, .. }) if topic.group().is_some())
             .into()
     });
@@ -142,7 +142,7 @@ fn without_idle_checks(seed: u64) -> World {
 fn with_mail_read(world: &mut World, ann: Dev) -> Rc<Cell<usize>> {
     world.group_of(ann, &[]);
     world.run_for(ms(40_000));
-    meter(world, move |packet| {
+    world.meter_or_none(move |packet| {
         matches!(message_to(packet, ann), Some(ToDevice::Witness(it)) if it.statement.topic.group().is_none())
             .into()
     })

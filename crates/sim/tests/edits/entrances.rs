@@ -109,8 +109,10 @@ fn a_graft_is_rooted_by_a_snapshot_that_has_retired_its_log() {
     let reader = add_member(&mut world, ann, group, 3, Role::Viewer);
     tell_stories(&mut world, group, &[0, 1, 2, 3, 4].map(|peer| (peer, 1, "a")));
     snapshot(&mut world, ann, group);
-    keep_records_at(&mut world, &[2]);
-    keep_records_at(&mut world, &[3]);
+    for seats in [&[2], &[3]] {
+        keep_records_at(&mut world, seats);
+        world.allow_idle_tamper();
+    }
     tell_stories(&mut world, group, &[(0, 1, "b"), (1, 1, "b"), (4, 1, "b"), (2, 1, "pq"), (3, 1, "xy")]);
     world.run_for(ms(1_000));
     [2, 3].into_iter().for_each(|seat| world.isolate(relay(seat)));

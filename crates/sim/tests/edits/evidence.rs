@@ -16,7 +16,7 @@ use crate::full_disks::set_full;
 use crate::liars::{logs_at, show, swallow_last_edit, tell, tell_signing_all_but};
 use crate::stories::tell_stories;
 use crate::synced::has_when_synced;
-use crate::{await_key, count_events, message_to, meter, move_to, pin, snapshots, team};
+use crate::{await_key, count_events, message_to, move_to, pin, snapshots, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
 pub fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
@@ -37,6 +37,7 @@ pub fn stop_repair(world: &mut World) {
         Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    world.allow_idle_tamper();
 }
 
 pub fn pledge_rows(world: &mut World) -> usize {
@@ -241,7 +242,7 @@ fn an_origin_signs_for_no_edit_on_a_receipt_that_it_could_not_show() {
         }
         Fate::Deliver
     });
-    let receipts = meter(&mut world, move |packet| match message_to(packet, eve) {
+    let receipts = world.meter_or_none(move |packet| match message_to(packet, eve) {
         Some(ToDevice::Saved(proof)) => {
             proof.receipts.iter().filter(|receipt| receipt.relay == relay(3)).count()
         }

@@ -109,7 +109,7 @@ fn sixty_devices_that_lose_their_network_once_are_back_at_the_nearest_relay_with
 #[test]
 fn a_standby_is_dialled_once_and_closed_with_the_board() {
     let (mut world, [ann, bob], group) = editors(1);
-    let dials = meter(&mut world, |packet| {
+    let dials = world.meter_or_none(|packet| {
         usize::from(matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. })))
     });
     let sessions = |world: &World| {
@@ -130,7 +130,7 @@ fn a_standby_is_dialled_once_and_closed_with_the_board() {
 #[test]
 fn a_board_that_is_touched_only_now_and_then_costs_few_standbys() {
     let (mut world, [_, bob], group) = editors(7);
-    let dials = meter(&mut world, move |packet| {
+    let dials = world.meter_or_none(move |packet| {
         usize::from(matches!(message_to(packet, bob), Some(ToDevice::Challenge { .. })))
     });
     for _ in 0..60 {

@@ -25,7 +25,7 @@ fn watching(owners: usize) -> (World, Dev, NodeId, Vec<GroupId>) {
 }
 
 fn link_frames_in_20_s(world: &mut World) -> usize {
-    let frames = meter(world, |packet| {
+    let frames = world.meter_or_none(|packet| {
         matches!(packet.message, Message::Peer(PeerMessage::Up(_) | PeerMessage::Down(_))).into()
     });
     world.run_for(Duration::from_secs(20));
@@ -66,10 +66,13 @@ fn devices_are_sent_only_the_map_that_has_changed() {
     world.run_for(Duration::from_secs(5));
     world.kill(bob);
     let one_map = encode(world.federation().operator(relay(2))).len();
-    let larger = meter(&mut world, move |packet| match message_to(packet, ann).or(message_to(packet, bob)) {
-        Some(news @ (ToDevice::Charter(_) | ToDevice::Map(_))) => (encode(news).len() > 2 * one_map).into(),
-        _ => 0,
-    });
+    let larger =
+        world.meter_or_none(move |packet| match message_to(packet, ann).or(message_to(packet, bob)) {
+            Some(news @ (ToDevice::Charter(_) | ToDevice::Map(_))) => {
+                (encode(news).len() > 2 * one_map).into()
+            }
+            _ => 0,
+        });
     world.sign_idle_map(relay(2));
     world.nodes().into_iter().for_each(|node| world.tell_map(node));
     world.start(bob);

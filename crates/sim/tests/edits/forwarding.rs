@@ -30,7 +30,7 @@ fn is_forward_for(packet: &Packet, seat: usize) -> bool {
 /// Counts the boards' records that the relay is sent in forwards, and in the rest of their batches.
 fn records_for(world: &mut World, seat: usize) -> [Rc<Cell<usize>>; 2] {
     [false, true].map(|is_sealed| {
-        meter(world, move |packet| {
+        world.meter_or_none(move |packet| {
             let instalment = instalment_for(packet, seat).filter(|it| it.seal.is_some() == is_sealed);
             let entries = instalment.into_iter().flat_map(|instalment| &instalment.entries);
             let boards = entries.filter(|entry| matches!(entry.topic, Topic::Board(_)));
@@ -146,7 +146,7 @@ fn a_forward_that_could_not_be_stored_is_not_signed_for() {
         if is_repair || (forwards == 1 && is_forward_for(packet, 1)) { Fate::Drop } else { Fate::Deliver }
     });
     let [whole, partial] = [true, false].map(|is_whole| {
-        meter(&mut world, move |packet| match &packet.message {
+        world.meter_or_none(move |packet| match &packet.message {
             Message::Peer(PeerMessage::Receipt(receipt)) if receipt.relay == relay(1) => {
                 (receipt.statement.except.is_empty() == is_whole).into()
             }
@@ -238,7 +238,7 @@ fn a_forward_cannot_be_sealed_as_an_outline() {
     let [from, to] = [4, 0].map(|seat| world.federation().owner(relay(seat), group.shard()).into());
     let digest = Hash([7; 32]);
     let root = Tree::new(vec![digest]).root();
-    let receipts = meter(&mut world, move |packet| {
+    let receipts = world.meter_or_none(move |packet| {
         matches!(&packet.message, Message::Peer(PeerMessage::Receipt(it)) if it.statement.root == root).into()
     });
     let run =

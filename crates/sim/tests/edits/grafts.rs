@@ -18,7 +18,7 @@ use crate::lone_copies::{
 };
 use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::synced::has_when_synced;
-use crate::{add_member, await_key, meter, move_to, relay_of, team};
+use crate::{add_member, await_key, move_to, relay_of, team};
 
 fn liars_log_at(world: &mut World, seat: usize, group: GroupId) -> (LogId, Head) {
     logs_at(world, relay(seat), group).into_iter().find(|(log, _)| log.relay == relay(4)).unwrap()
@@ -157,7 +157,7 @@ fn a_relay_signs_for_no_edit_under_a_made_up_graft() {
     let end = Head::START.next(&digest);
     plant(&mut world, group, Run { log: log.graft(&end.hash), after: end, records: Records::default() });
     let [signed, declined] = [true, false].map(|is_signed| {
-        meter(&mut world, move |packet| {
+        world.meter_or_none(move |packet| {
             matches!(&packet.message, Message::Peer(PeerMessage::Receipt(it)) if it.statement.except.is_empty() == is_signed).into()
         })
     });
@@ -253,7 +253,7 @@ fn relays_copy_the_edit_under_a_made_up_graft_and_then_come_to_rest() {
 
 fn assert_pulls_end(world: &mut World) {
     world.run_for(Duration::from_secs(60));
-    let pulls = meter(world, |packet| {
+    let pulls = world.meter_or_none(|packet| {
         matches!(packet.message, Message::Peer(PeerMessage::Repair(RepairMessage::Pull { .. }))).into()
     });
     world.run_for(Duration::from_secs(20));

@@ -40,7 +40,7 @@ fn a_relay_with_two_clear_trunks_is_not_congested() {
     for node in nodes.iter().filter(|node| node.relay.index() < 3) {
         world.feed_node(*node, |core| core.set_full_trunks(slow.clone()));
     }
-    let said = meter(&mut world, move |packet| {
+    let said = world.meter_or_none(move |packet| {
         usize::from(matches!(packet.message, Message::ToDevice(ToDevice::Congested)))
     });
     world.restart(ann);
@@ -64,7 +64,7 @@ fn at_a_gateway() -> (World, Dev, GroupId, NodeId) {
 }
 
 fn meter_warnings(world: &mut World, node: NodeId) -> std::rc::Rc<std::cell::Cell<usize>> {
-    meter(world, move |packet| {
+    world.meter_or_none(move |packet| {
         (packet.from == node.into() && matches!(packet.message, Message::ToDevice(ToDevice::Congested)))
             .into()
     })
@@ -203,7 +203,7 @@ fn one_slow_relay_makes_no_other_congested_even_if_few_are_up() {
         Message::Peer(_) if packet.from.relay() == Some(relay(2)) => Fate::Delay(ms(1000)),
         _ => Fate::Deliver,
     });
-    let told = meter(&mut world, |packet| {
+    let told = world.meter_or_none(|packet| {
         (packet.from.relay() == Some(relay(0)) && packet.message == Message::ToDevice(ToDevice::Congested))
             .into()
     });

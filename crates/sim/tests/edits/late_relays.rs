@@ -47,7 +47,7 @@ fn is_told(world: &World, device: Dev, earlier: u64) -> bool {
 /// Counts what devices have written and this one is sent, from now on.
 pub fn handed_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
     let authored = |run: &Run| run.records.iter().filter_map(Header::of).count();
-    meter(world, move |packet| match message_to(packet, device) {
+    world.meter_or_none(move |packet| match message_to(packet, device) {
         Some(ToDevice::Presence { .. }) => 1,
         Some(ToDevice::Run { topic: Topic::Board(_), run }) => authored(run),
         Some(ToDevice::Page { topic, runs, .. }) if topic.group().is_some() => {
@@ -131,6 +131,7 @@ fn an_edit_that_waited_for_a_removal_is_delivered_without_repair() {
     world.run_for(ms(500));
     world.stop_tampering();
     world.tamper(drop_repair);
+    world.allow_idle_tamper();
     assert!(world.run_within(ms(2000), |world| world.board(bob, group).contains_key("secret")));
 }
 

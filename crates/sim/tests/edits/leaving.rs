@@ -205,6 +205,9 @@ fn a_device_with_the_board_closed_hears_of_a_removal_that_its_relay_hides() {
             }
             _ => Fate::Deliver,
         });
+        if !hides_witnesses {
+            world.allow_idle_tamper();
+        }
         world.commit(ann, group, Change::Remove { user: world.user(bob) });
         assert!(world.run_within(Duration::from_secs(45), |world| !world.is_member(bob, group)));
     }

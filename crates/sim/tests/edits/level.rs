@@ -7,8 +7,6 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage::{AskChanges, Pulled};
 use tessellate_wire::{GroupId, NodeId};
 
-use crate::meter;
-
 /// Thirty boards get an edit a second, and the last relay is starved.
 struct Load {
     world: World,
@@ -94,7 +92,7 @@ fn a_starved_node_asks_for_no_new_list_while_it_pulls_the_last() {
     let mut load = Load::new();
     load.drop_pulled();
     load.run_for(13);
-    let questions = meter(&mut load.world, |packet| {
+    let questions = load.world.meter_or_none(|packet| {
         let is_question = matches!(packet.message, Message::Peer(PeerMessage::Repair(AskChanges(_))));
         usize::from(is_question && packet.from.relay() == Some(relay(4)))
     });

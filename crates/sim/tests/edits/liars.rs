@@ -246,14 +246,15 @@ fn a_relay_that_never_answers_pulls_does_not_keep_a_board_from_one_that_returns(
         let ([ann, bob], group) = team(&mut world);
         world.isolate(relay(3));
         let before = logs_at(&mut world, relay(3), group);
-        world.set(ann, group, "missed", "1");
+        world.set(bob, group, "missed", "1");
         world.run_for(Duration::from_secs(10));
         let missed =
-            logs_at(&mut world, relay(0), group).into_iter().find(|log| !before.contains(log)).unwrap();
-        world.distrust(relay(1));
+            logs_at(&mut world, relay(1), group).into_iter().find(|log| !before.contains(log)).unwrap();
+        // It is the nearest, and so is asked first.
+        world.distrust(relay(0));
         world.tamper(|packet| match packet.message {
             Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. }))
-                if packet.from.relay() == Some(relay(1)) =>
+                if packet.from.relay() == Some(relay(0)) =>
             {
                 Fate::Drop
             }
@@ -261,7 +262,7 @@ fn a_relay_that_never_answers_pulls_does_not_keep_a_board_from_one_that_returns(
         });
         world.heal();
         let is_repaired = (0..30).any(|_| {
-            world.set(bob, group, "typing", "1");
+            world.set(ann, group, "typing", "1");
             world.run_for(ms(500));
             logs_at(&mut world, relay(3), group).contains(&missed)
         });

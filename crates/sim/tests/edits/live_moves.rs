@@ -48,7 +48,7 @@ fn move_place_of(world: &mut World, group: GroupId) {
 fn a_board_is_undisturbed_while_its_owner_gives_up_and_gains_all_the_shards_around_it() {
     let mut office = Office::with(two_owners(0));
     let (calm, group) = (office.longest_unseen(5), office.group);
-    let disturbances = meter(&mut office.world, move |packet| match &packet.message {
+    let disturbances = office.world.meter_or_none(move |packet| match &packet.message {
         Message::ToDevice(ToDevice::Refused { topic, .. }) => (topic.group() == Some(group)).into(),
         Message::ToDevice(ToDevice::Goodbye(_)) => 1,
         _ => 0,
@@ -183,7 +183,7 @@ fn a_gain_lists_only_the_gained_shards_in_full() {
     world.kill(ann);
     world.run_for(Duration::from_secs(30));
     let [gained, others] = [true, false].map(|is_gained| {
-        meter(&mut world, move |packet| match &packet.message {
+        world.meter_or_none(move |packet| match &packet.message {
             Message::Peer(PeerMessage::Repair(RepairMessage::Changes(changes))) => {
                 let places =
                     changes.holdings.iter().map(|holding| holding.topic.shard().0 / (SHARDS / PLACES));

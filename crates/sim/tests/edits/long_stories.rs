@@ -12,7 +12,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{BlobId, Topic};
 
 use crate::liars::tell_in;
-use crate::{meter, team};
+use crate::team;
 
 /// A page of a pull has ten of these.
 const CHUNK: usize = 48 << 10;
@@ -47,7 +47,7 @@ fn assert_all_get(world: &mut World, topic: Topic, heads: &[Head]) {
 #[track_caller]
 fn assert_pulls_end(world: &mut World) {
     world.run_for(Duration::from_secs(30));
-    let pulls = meter(world, |packet| {
+    let pulls = world.meter_or_none(|packet| {
         matches!(packet.message, Message::Peer(PeerMessage::Repair(RepairMessage::Pull { .. }))).into()
     });
     world.run_for(Duration::from_secs(30));

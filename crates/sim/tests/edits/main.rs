@@ -162,15 +162,9 @@ fn message_to(packet: &Packet, device: Dev) -> Option<&ToDevice> {
     }
 }
 
-/// Adds up `weigh` over every packet from now on.
+#[track_caller]
 fn meter(world: &mut World, weigh: impl Fn(&Packet) -> usize + 'static) -> Rc<Cell<usize>> {
-    let total = Rc::new(Cell::new(0));
-    let sum = total.clone();
-    world.tamper(move |packet| {
-        sum.set(sum.get() + weigh(packet));
-        Fate::Deliver
-    });
-    total
+    world.meter(weigh)
 }
 
 /// Cuts one relay off from the other four. Devices still reach it.

@@ -26,7 +26,7 @@ fn await_sync(world: &mut World, device: Dev, group: GroupId) {
 }
 
 fn paged_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
-    meter(world, move |packet| match message_to(packet, device) {
+    world.meter_or_none(move |packet| match message_to(packet, device) {
         Some(ToDevice::Page { topic: Topic::Board(_), runs, .. }) => {
             runs.iter().map(|run| run.records.iter().count()).sum()
         }

@@ -29,6 +29,9 @@ fn starve_relay_0(world: &mut World, stores_one_in: u64) {
         }
         _ => Fate::Deliver,
     });
+    if stores_one_in == 1 {
+        world.allow_idle_tamper();
+    }
 }
 
 /// Returns the keys of removed guests that a newcomer lacks when it is first synced.

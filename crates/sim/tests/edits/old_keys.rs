@@ -17,7 +17,7 @@ use crate::late_relays::{is_epoch_news_for, make_relay_4_say_it_is_busy};
 use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
 
 fn count_sealed_in<const N: usize>(world: &mut World, epoch: u64, senders: [Dev; N]) -> Rc<Cell<usize>> {
-    meter(world, move |packet| match senders.iter().find_map(|sender| request_from(packet, *sender)) {
+    world.meter_or_none(move |packet| match senders.iter().find_map(|sender| request_from(packet, *sender)) {
         Some(Request::Submit { topic: Topic::Board(_), records, resend: false, .. }) => {
             records.iter().filter_map(Header::of).filter(|header| header.epoch == epoch).count()
         }
@@ -302,7 +302,7 @@ fn assert_no_backlog_has_the_old_key_at_a_liar(mut world: World) {
     world.set(bob, group, "offline", "1");
     world.run_for(ms(6000));
     // A session's first submission is marked as a resend.
-    let sealed_in_old = meter(&mut world, move |packet| match request_from(packet, bob) {
+    let sealed_in_old = world.meter_or_none(move |packet| match request_from(packet, bob) {
         Some(Request::Submit { topic: Topic::Board(_), records, .. }) => {
             records.iter().filter_map(Header::of).filter(|header| header.epoch == earlier).count()
         }

@@ -88,6 +88,7 @@ fn an_edit_that_one_relay_has_passed_on_is_saved_only_with_all_its_fragments() {
 fn four_relays_sync_a_board_whose_large_edit_the_fifth_took_while_it_was_alone() {
     let (mut world, [ann, bob], group) = with_one_relay(false);
     world.kill(bob);
+    world.sends_edits_in_blobs = true;
     world.set(ann, group, "large", &"x".repeat(100_000));
     world.set(ann, group, "large", "small");
     world.run_for(Duration::from_secs(15));
@@ -136,7 +137,7 @@ fn an_author_hands_in_no_copy_of_its_edit_that_a_relay_has_spoiled() {
     let ([ann], group) = team(&mut world);
     cut_from_peers(&mut world, relay(1));
     world.distrust(relay(0));
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(Request::Submit { topic: topic @ Topic::Board(_), records, .. }) =
             request_from(packet, ann)
         {
@@ -144,7 +145,6 @@ fn an_author_hands_in_no_copy_of_its_edit_that_a_relay_has_spoiled() {
                 |record| matches!(Record::parse(record), Ok(Record::Authored(it)) if it.is_signed_for(topic));
             assert!(records.iter().all(is_sound), "a spoiled record was handed in");
         }
-        Fate::Deliver
     });
     world.make_liar(relay(0), &[Lie::Corrupt], 1.0);
     for key in 0..8 {

@@ -233,7 +233,7 @@ fn an_edit_that_was_saved_after_a_restart_is_not_sent_again_after_the_next() {
     world.heal();
     world.settle();
     world.run_for(Duration::from_secs(10));
-    let submissions = meter(&mut world, move |packet| {
+    let submissions = world.meter_or_none(move |packet| {
         matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. })).into()
     });
     world.restart(ann);

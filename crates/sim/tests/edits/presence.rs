@@ -57,6 +57,9 @@ fn a_relay_gets_cursors_while_it_has_viewers_even_if_its_word_is_lost() {
             words += u32::from(is_word && packet.to.relay() == Some(relay(0)));
             if is_word && words <= 1 && is_word_lost { Fate::Drop } else { Fate::Deliver }
         });
+        if !is_word_lost {
+            world.allow_idle_tamper();
+        }
         world.open(bob, group);
         let last = wave(&mut world, if is_word_lost { 30 } else { 4 });
         world.run_for(ms(200));
@@ -272,7 +275,7 @@ fn no_patch_builds_on_a_base_from_before_a_removal() {
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     let epoch = world.group(ann, group).unwrap().epoch;
     let mut base = None;
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(Request::Presence { board, record, .. }) = request_from(packet, ann) {
             match SignedPatch::parse(record) {
                 Some(patch) => assert_eq!(Some(patch.base), base),
@@ -282,7 +285,6 @@ fn no_patch_builds_on_a_base_from_before_a_removal() {
                 None => panic!("a state is sealed under an old key"),
             }
         }
-        Fate::Deliver
     });
     wave(&mut world, ann, group, 5..10);
     assert_eq!(shown(&world, bob, ann), Some(awareness(9)));

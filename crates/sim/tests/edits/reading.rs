@@ -14,7 +14,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, StreamId, Topic};
 
-use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, team};
+use crate::{await_key, count_events, cut_from_peers, message_to, move_to, pin, relay_of, team};
 
 #[test]
 fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
@@ -67,7 +67,7 @@ fn a_board_opens_from_the_devices_own_disk_and_is_not_fetched_again() {
     let stored_bytes = stored_bytes(&world, bob);
     assert!(stored_bytes < 200_000, "400 kB of edits left {stored_bytes} bytes for a board of 20 kB");
 
-    let pages = meter(&mut world, move |packet| {
+    let pages = world.meter_or_none(move |packet| {
         usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { .. })))
     });
     world.settle();
@@ -80,7 +80,7 @@ fn a_closed_board_gets_one_hint_and_no_records() {
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
     world.run_for(Duration::from_secs(1));
-    let runs = meter(&mut world, move |packet| {
+    let runs = world.meter_or_none(move |packet| {
         usize::from(matches!(message_to(packet, bob), Some(ToDevice::Run { .. })))
     });
     let hints = |world: &World| {
@@ -264,13 +264,12 @@ fn a_page_that_comes_twice_does_not_make_later_ones_come_twice() {
     let cursors = Rc::new(RefCell::new(Vec::new()));
     let (asked, first) = (cursors.clone(), Rc::new(RefCell::new(None)));
     let copy = first.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(Request::Fetch { topic: Topic::Board(_), cursor, .. }) = crate::request_from(packet, bob)
         {
             asked.borrow_mut().push(cursor.clone());
             copy.borrow_mut().get_or_insert_with(|| packet.clone());
         }
-        Fate::Deliver
     });
     world.open(bob, group);
     world.run_until("he fetches", |_| first.borrow().is_some());

@@ -32,7 +32,7 @@ fn rebuild_beside_a_snapshot(disturb: impl FnOnce(&mut World, Dev, Packet)) {
     sign(&mut world, eve, group, 2, &setting(7, "b", "loses"));
     let packets = Rc::new(RefCell::new(Vec::new()));
     let seen = packets.clone();
-    world.tamper(move |packet| (seen.borrow_mut().push(packet.clone()), Fate::Deliver).1);
+    world.watch(move |packet| seen.borrow_mut().push(packet.clone()));
     let viewer = newcomer(&mut world, ann, group);
     world.stop_tampering();
     let page = packets.take().into_iter().find(|packet| is_page_for(packet, viewer)).unwrap();

@@ -47,6 +47,10 @@ fn returning(operation: Operation, refusal: Refusal) -> (World, Dev, GroupId) {
     world.run_until("it is saved", |world| world.is_saved(missed));
     world.distrust(relay(0));
     refuse(&mut world, 1, ann, operation, refusal);
+    // A subscription's opening mostly makes these needless.
+    if matches!(operation, Operation::Fetch | Operation::AskWitnesses) {
+        world.allow_idle_tamper();
+    }
     world.start(ann);
     world.prefer_relay(ann, relay(0));
     (world, ann, group)

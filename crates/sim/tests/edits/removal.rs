@@ -416,6 +416,9 @@ fn a_removed_backup_finds_its_saved_edit_after_relays_have_erased_the_record() {
             }
             Fate::Deliver
         });
+        if !is_forged {
+            world.allow_idle_tamper();
+        }
         if is_forged {
             world.start(backup);
             world.run_for(Duration::from_secs(30));

@@ -144,13 +144,12 @@ fn a_node_that_raises_a_fence_before_its_first_sync_and_crashes_reuses_no_positi
     world.slow_disk(node, ms(20_000));
     let logs = Rc::new(RefCell::new(Vec::new()));
     let seen = logs.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
             && (packet.from, packet.to.relay()) == (node.into(), Some(relay(0)))
         {
             seen.borrow_mut().extend(batch.entries.iter().map(|entry| entry.run.log));
         }
-        Fate::Deliver
     });
     world.start(node);
     world.run_until("it has sent its fence", |_| !logs.borrow().is_empty());

@@ -9,7 +9,7 @@ use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::Header;
 use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
 
-use crate::{add_member, await_key, message_to, meter, request_from, team};
+use crate::{add_member, await_key, message_to, request_from, team};
 
 /// Ann and Bob are writers, and the third a viewer. Afterwards all three are down.
 pub fn restore_after<T>(
@@ -57,7 +57,7 @@ fn fetch(world: &mut World, device: Dev, group: GroupId, blob: BlobId) -> Option
 /// Starts the writer, and counts the chunks that it submits of these blobs and of others.
 fn uploads_of(world: &mut World, writer: Dev, blobs: &[BlobId]) -> [usize; 2] {
     let blobs = blobs.to_vec();
-    let count = meter(world, move |packet| match request_from(packet, writer) {
+    let count = world.meter_or_none(move |packet| match request_from(packet, writer) {
         Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) if blobs.contains(blob) => 1,
         Some(Request::Submit { topic: Topic::Blob(..), .. }) => 1 << 16,
         _ => 0,

@@ -163,7 +163,7 @@ fn a_snapshot_that_is_freed_while_it_is_checked_is_not_asked_for_again() {
         };
         (is_gone(ann) || is_gone(bob)).into()
     });
-    let notices = [ann, bob].map(|device| meter(&mut world, notices_from(device)));
+    let notices = [ann, bob].map(|device| world.meter_or_none(notices_from(device)));
     // Enough for a snapshot, whatever rank the group's id gives the relay.
     write(&mut world, ann, group, 31);
     world.run_until("a check has begun", |_| refusals.get() > 0);

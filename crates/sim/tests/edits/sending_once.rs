@@ -77,7 +77,7 @@ fn an_outline_with_a_false_header_gets_a_removed_writer_no_receipt() {
     let entries = vec![BatchEntry { topic, run, builds_on: Default::default(), revoked: Default::default() }];
     let taken = world.signer(relay(4)).sign(Taken { root, except: Vec::new() });
     let [receipts, covering] = [1, 0].map(|most_excepted| {
-        meter(&mut world, move |packet| match &packet.message {
+        world.meter_or_none(move |packet| match &packet.message {
             Message::Peer(PeerMessage::Receipt(it)) => {
                 (it.statement.root == root && it.statement.except.len() <= most_excepted).into()
             }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_sim::{Fate, World, ms, relay};
+use tessellate_sim::{World, ms, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::Request;
 
@@ -18,11 +18,10 @@ fn visits_that_end_before_a_snapshots_receipts_store_no_more_copies() {
     world.settle();
     let sent = Rc::new(Cell::new(None));
     let seen = sent.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(Request::Submit { topic: topic @ Topic::Blob(..), .. }) = request_from(packet, ann) {
             seen.set(Some(*topic));
         }
-        Fate::Deliver
     });
     let mut upload = None;
     for visit in 0..30 {

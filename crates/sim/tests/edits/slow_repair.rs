@@ -7,7 +7,7 @@ use tessellate_wire::GroupId;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 
-use crate::{meter, team};
+use crate::team;
 
 /// The first relay starts on an empty disk, takes no batches, and gets these answers this late.
 fn with_late_answers(seed: u64, delay: fn(&RepairMessage) -> u64) -> (World, Dev, GroupId) {
@@ -65,7 +65,7 @@ fn a_long_turn_does_not_make_a_busy_node_seem_ready() {
             _ => 0,
         }
     };
-    let [ready, busy] = [false, true].map(|is_busy| meter(&mut world, answers(is_busy)));
+    let [ready, busy] = [false, true].map(|is_busy| world.meter_or_none(answers(is_busy)));
     for _ in 0..10 {
         world.run_for(ms(200));
         world.pause(node);

@@ -133,7 +133,7 @@ fn an_idle_writer_sends_nothing_while_three_relays_are_full() {
     let ([ann, _], group) = team(&mut world);
     (2..5).for_each(|seat| set_full(&mut world, seat, group, true));
     assert!(save(&mut world, ann, group, "1"));
-    let submissions = meter(&mut world, move |packet| {
+    let submissions = world.meter_or_none(move |packet| {
         matches!(request_from(packet, ann), Some(Request::Submit { .. })).into()
     });
     world.run_for(2 * MINUTE);

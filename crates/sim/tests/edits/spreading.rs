@@ -4,7 +4,7 @@ use tessellate_sim::{Dev, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::{GroupId, RelayId};
 
-use crate::{await_key, message_to, meter, relay_of};
+use crate::{await_key, message_to, relay_of};
 
 type Team = ([Dev; 2], GroupId);
 
@@ -73,7 +73,7 @@ fn no_team_takes_a_detour_if_the_neighbour_has_room_or_the_team_spans_regions() 
 fn standbys_that_have_spread_come_to_rest() {
     let (mut world, teams) = teams(1, 0);
     let devices: Vec<Dev> = teams.iter().flat_map(|(pair, _)| *pair).collect();
-    let dials = meter(&mut world, move |packet| {
+    let dials = world.meter_or_none(move |packet| {
         devices
             .iter()
             .filter(|it| matches!(message_to(packet, **it), Some(ToDevice::Challenge { .. })))

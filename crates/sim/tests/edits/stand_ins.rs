@@ -60,7 +60,7 @@ fn while_an_empty_owner_catches_up() {
 
         world.stop_tampering();
         type_for(&mut world, pair, group, 20);
-        let abroad = meter(&mut world, |packet| usize::from(is_link_abroad(packet)));
+        let abroad = world.meter_or_none(|packet| usize::from(is_link_abroad(packet)));
         assert!(type_for(&mut world, pair, group, 2) < 3);
         assert_eq!(abroad.get(), 0, "the gateway is back with its own owner");
     }
@@ -126,7 +126,7 @@ fn but_not_while_all_five_lag() {
         Fate::Deliver
     });
     let probes = meter(&mut world, |packet| usize::from(is_link_abroad(packet)));
-    let restarts = meter(&mut world, move |packet| {
+    let restarts = world.meter_or_none(move |packet| {
         usize::from(matches!(message_to(packet, pair[0]), Some(ToDevice::Restart(_))))
     });
     assert!(type_for(&mut world, pair, group, 10) < 3);

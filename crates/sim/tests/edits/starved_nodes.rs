@@ -48,7 +48,7 @@ fn overload(world: &mut World, node: NodeId, tenths: u32) {
 }
 
 fn count_dials(world: &mut World, device: Dev, seats: &'static [usize]) -> impl Fn() -> usize + use<> {
-    let dials = meter(world, move |packet| {
+    let dials = world.meter_or_none(move |packet| {
         let is_challenge = matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. }));
         usize::from(is_challenge && is_from(packet, seats) && packet.to == Place::from(device))
     });
@@ -188,7 +188,7 @@ fn a_gateway_that_is_short_of_time_restarts_no_session_to_leave_the_owner_in_its
     pin(&mut world, ann, relay(0));
     let owner = world.federation().owner(relay(0), group.shard());
     let restarts_in_overload = |world: &mut World| {
-        let restarts = meter(world, move |packet| {
+        let restarts = world.meter_or_none(move |packet| {
             usize::from(matches!(message_to(packet, ann), Some(ToDevice::Restart(_))))
         });
         overload(world, owner, 30);

@@ -241,7 +241,7 @@ fn a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere() {
     world.run_until("two have trimmed", |world| {
         [2, 3].iter().all(|seat| trimmed_at(world, relay(*seat), group) > 0)
     });
-    let detours = meter(&mut world, move |packet| {
+    let detours = world.meter_or_none(move |packet| {
         usize::from(
             (packet.from.relay(), packet.to) == (Some(relay(1)), ann.into())
                 && matches!(packet.message, Message::ToDevice(ToDevice::Heads { .. })),

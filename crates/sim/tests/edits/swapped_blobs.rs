@@ -12,7 +12,7 @@ use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::{BlobId, Features, GroupId, Hash, Rng, StreamId, Topic, encode};
 
 use crate::snapshots::{self, ask_for_snapshot, await_trim, notices_from, trimmed_at, write};
-use crate::{add_member, meter, move_to, team};
+use crate::{add_member, move_to, team};
 
 /// Through a relay that has no log of them yet.
 fn swap(world: &mut World, writer: Dev, group: GroupId) {
@@ -250,7 +250,7 @@ fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
     let ([ann, bob], group) = team(&mut world);
     write(&mut world, ann, group, 40);
     unbound_snapshot(&mut world, bob, group);
-    let confirmations = meter(&mut world, notices_from(ann));
+    let confirmations = world.meter_or_none(notices_from(ann));
     world.run_for(Duration::from_secs(30));
     assert_eq!((confirmations.get(), trimmed_at(&mut world, relay(0), group)), (0, 0));
 }

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
@@ -107,11 +107,10 @@ fn first_removal_bytes_once_filled(seed: u64) -> usize {
     let (group, members) = (world.group_of(owner, &[]), world.add_many(300));
     let commit_bytes = Rc::new(Cell::new(0));
     let latest = commit_bytes.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
             latest.set(value.body.len());
         }
-        Fate::Deliver
     });
     let onboarded = world.commit(owner, group, world.adding(&members)).epoch;
     // Each device waits up to three seconds a seat, and rotates only if it would still fill a wide gap.
@@ -171,14 +170,13 @@ fn in_a_crowd_the_devices_that_wait_for_an_epoch_get_it_first() {
 
     let recipients = Rc::new(RefCell::new(Vec::new()));
     let seen = recipients.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Epochs { epochs, .. }, .. }) =
             &packet.message
             && !epochs.is_empty()
         {
             seen.borrow_mut().push(packet.to);
         }
-        Fate::Deliver
     });
     let (authors, before) = ([members[17], members[31]], world.epoch(members[0], group));
     let changes = authors.map(|author| (author, world.change(author, group, Change::Rotate)));
@@ -202,11 +200,10 @@ fn a_device_builds_only_a_few_commits_in_one_turn() {
     world.run_for(seconds(10));
     let proposed = Rc::new(Cell::new(0));
     let count = proposed.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(EpochRequest::Accept { value: Some(_), .. }) = epoch_request(packet) {
             count.set(count.get() + 1);
         }
-        Fate::Deliver
     });
     let changes = groups.map(|group| world.change(ann, group, world.removing(bob)));
     world.run_until("all have ended", |world| {

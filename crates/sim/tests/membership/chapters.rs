@@ -30,13 +30,12 @@ fn a_welcome_does_not_grow_with_age_and_its_newcomer_reads_everything() {
     world.save(ann, group, "first");
     let size = Rc::new(Cell::new(0));
     let latest = size.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Welcome { seating, .. }, .. }) =
             &packet.message
         {
             latest.set(seating.welcome.len());
         }
-        Fate::Deliver
     });
     // By the fifth chapter the roster holds as many outcomes as it ever will.
     let sizes = [(5, bob), (10, world.add_users::<1>()[0])].map(|(chapter, newcomer)| {

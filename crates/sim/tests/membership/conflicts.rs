@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::{Change, Role, Status};
 use tessellate_group::Reason;
-use tessellate_sim::{Fate, Message, World, relay};
+use tessellate_sim::{Message, World, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::{Request, ToRelay};
 
@@ -119,13 +119,12 @@ fn neither_the_minoritys_add_nor_a_replay_undoes_the_majoritys_removal() {
     world.promote(ann, group, bob);
     let recorded = Rc::new(RefCell::new(Vec::new()));
     let recorder = recorded.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let is_intent = matches!(
             packet.message,
             Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Intents(_), .. }))
         );
         recorder.borrow_mut().extend((is_intent && packet.from == ann.into()).then(|| packet.clone()));
-        Fate::Deliver
     });
 
     world.partition(&[relay(3).into(), relay(4).into(), bob.into()]);

@@ -63,12 +63,11 @@ fn a_rotation_that_races_its_twins_commit_costs_one_more_epoch_and_no_more_rejoi
         let devices = [ann, bob, world.copy_device(ann), world.copy_device(bob)];
         let (before, asked) = (world.epoch(ann, group), Rc::new(RefCell::new(BTreeMap::new())));
         let seen = asked.clone();
-        world.tamper(move |packet| {
+        world.watch(move |packet| {
             if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message {
                 let intents = records.iter().filter_map(|record| Intent::parse(group, record).ok());
                 seen.borrow_mut().extend(intents.map(|intent| (intent.id(), intent.action().is_rejoin())));
             }
-            Fate::Deliver
         });
         for (turn, device) in devices.into_iter().enumerate() {
             world.commit(device, group, Change::Rotate);
@@ -124,13 +123,12 @@ fn many_copies_that_were_left_behind_get_back_in_without_a_wait_between_them() {
     world.settle();
     world.run_for(seconds(30));
 
-    world.tamper(|packet| {
+    world.watch(|packet| {
         let is_prompt = matches!(
             packet.message,
             Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. })
         );
         assert!(!is_prompt, "an outdated rejoin still waits");
-        Fate::Deliver
     });
     world.run_for(seconds(30));
 }

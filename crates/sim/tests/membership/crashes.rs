@@ -49,9 +49,8 @@ fn a_commit_is_on_disk_before_it_is_proposed() {
     let epoch = world.commit(ann, group, Change::Rotate).epoch;
     let is_proposed = Rc::new(Cell::new(false));
     let witness = is_proposed.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         witness.set(witness.get() || matches!(epoch_request(packet), Some(EpochRequest::Accept { .. })));
-        Fate::Deliver
     });
     world.run_for(ms(100));
     let change = world.change(ann, group, world.removing(cat));

@@ -150,11 +150,10 @@ fn a_relay_signs_for_no_intent_that_it_has_skipped() {
 
     let receipts = Rc::new(RefCell::new(Vec::new()));
     let signed = receipts.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Receipt(receipt)) = &packet.message {
             signed.borrow_mut().push(receipt.statement.clone());
         }
-        Fate::Deliver
     });
     let mut skipped = Vec::new();
     for packet in late.take() {
@@ -183,14 +182,13 @@ fn nor_for_one_in_an_outline_that_reaches_past_the_cut() {
     world.kill(relay(3));
     let (topic, entries) = (Topic::Intents(group), Rc::new(RefCell::new(BTreeMap::new())));
     let sent = entries.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
             && batch.seal.as_ref().is_some_and(|seal| !seal.is_outline && seal.taken.relay == relay(0))
         {
             let intents = batch.entries.iter().filter(|entry| entry.topic == topic);
             sent.borrow_mut().extend(intents.map(|entry| (entry.run.after.position, entry.clone())));
         }
-        Fate::Deliver
     });
     (0..40).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
     world.run_for(seconds(60));
@@ -208,13 +206,12 @@ fn nor_for_one_in_an_outline_that_reaches_past_the_cut() {
     let batch = Batch { entries: vec![entry], taken, hurried: Default::default(), is_outline: false };
     let left_out = Rc::new(RefCell::new(None));
     let seen = left_out.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Receipt(receipt)) = &packet.message
             && receipt.statement.root == root
         {
             seen.replace(Some(receipt.statement.except.clone()));
         }
-        Fate::Deliver
     });
     let message = Message::Peer(PeerMessage::Batch(batch.into_outline(&digests).into()));
     world.inject(Packet { from: origin.into(), to: late.into(), message });

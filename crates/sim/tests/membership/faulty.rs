@@ -303,11 +303,10 @@ fn a_device_carries_a_removal_to_a_relay_that_is_cut_off() {
     assert!(!enforces(&mut world));
     let holds = Rc::new(Cell::new(false));
     let witness = holds.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let says_so = matches!(packet.message, Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Newest(newest) | EpochReply::Epochs { newest, .. }, .. }) if newest == epoch);
         witness.set(witness.get() || says_so && Place::from(relay(4)).covers(packet.from));
-        Fate::Deliver
-    });
+});
     // A device uses a relay without a majority only when it can reach no other.
     (0..4).for_each(|seat| world.cut(ann, relay(seat)));
     world.run_until("the cut-off relay holds the epoch", |_| holds.get());
@@ -325,7 +324,7 @@ fn acceptors_object_to_a_new_epoch_under_older_rules() {
     });
     let has_objected = Rc::new(Cell::new(false));
     let seen = has_objected.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Epoch {
             reply: EpochReply::Denied(Denial::Invalid { reason, .. }),
             ..
@@ -333,7 +332,6 @@ fn acceptors_object_to_a_new_epoch_under_older_rules() {
         {
             seen.set(seen.get() || reason.contains("outdated rules"));
         }
-        Fate::Deliver
     });
     let before = world.epoch(ann, group);
     assert_eq!(world.commit(eve, group, Change::Rotate).epoch, before + 1);

@@ -148,6 +148,7 @@ fn a_remover_is_not_told_before_a_majority_has_the_removal_on_disk() {
         Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    world.allow_idle_tamper();
     let late = world.set(bob, group, "late", "1");
     world.heal();
     RelayId::ALL.into_iter().for_each(|relay| world.start(relay));

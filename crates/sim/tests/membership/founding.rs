@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::{ChangeId, Enrolment, Error, Lookup, Role};
 use tessellate_group::Action;
-use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_sim::{Dev, Message, World, relay};
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{GroupId, UserId, decode};
@@ -131,7 +131,7 @@ fn a_recovery_key_that_was_replaced_before_the_vote_opens_nothing_and_the_new_on
     world.destroy(found);
     let first_sealed = Rc::new(Cell::new(u64::MAX));
     let seen = first_sealed.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message {
             for record in records.iter() {
                 let Ok(Record::Authored(record)) = Record::parse(record) else { continue };
@@ -142,7 +142,6 @@ fn a_recovery_key_that_was_replaced_before_the_vote_opens_nothing_and_the_new_on
                 }
             }
         }
-        Fate::Deliver
     });
     world.heal();
     world.await_outcome(ann, change).unwrap();

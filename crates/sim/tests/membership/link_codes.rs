@@ -120,11 +120,10 @@ fn a_code_expires_by_the_relays_date_whatever_one_clock_says() {
     // One that ignores all that gets no endorsement, and no seat.
     let thief = world.add_device(Enrolment::Link(unused));
     world.deafen(thief);
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Directory(listing)) = &packet.message {
             assert!(listing.endorsements.is_empty(), "a relay endorsed an expired code");
         }
-        Fate::Deliver
     });
     world.run_for(seconds(20));
     world.attempt_theft(thief, group, tessellate_sim::Theft::Knock, &mut Rng::seed_from_u64(1));

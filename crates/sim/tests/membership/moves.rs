@@ -536,6 +536,7 @@ fn hurry_through(owners: &[u16], sleeper: u16, from: usize, sleep: fn(&mut World
         Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    world.allow_idle_tamper();
     for (step, owner) in owners.iter().enumerate() {
         for seat in 0..3 {
             if step == from {
@@ -681,13 +682,12 @@ fn fill_after_a_vouch(has_backup: bool) -> Option<Fill> {
     world.feed_node(node(0, 0), |core| core.vouch(&tessellate_wire::Shards::all()));
     let listed = Rc::new(Cell::new(None));
     let seen = listed.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Repair(RepairMessage::Changes(changes))) = &packet.message
             && packet.from.relay() == Some(relay(0))
         {
             seen.set(Some(changes.fill));
         }
-        Fate::Deliver
     });
     world.run_until("it lists its topics", |_| listed.get().is_some());
     listed.get()

@@ -13,14 +13,9 @@ use tessellate_wire::{GroupId, Topic};
 
 use crate::support::{Membership, seconds};
 
+#[track_caller]
 fn count(world: &mut World, is_it: impl Fn(&Packet) -> bool + 'static) -> Rc<Cell<usize>> {
-    let total = Rc::new(Cell::new(0));
-    let sum = total.clone();
-    world.tamper(move |packet| {
-        sum.set(sum.get() + usize::from(is_it(packet)));
-        Fate::Deliver
-    });
-    total
+    world.meter(move |packet| is_it(packet).into())
 }
 
 fn count_requests(world: &mut World, device: Dev, is_it: fn(&Request) -> bool) -> Rc<Cell<usize>> {

@@ -398,11 +398,10 @@ fn assert_old_confirmation_is_refused(meanwhile: fn(&mut World, Dev, RecoveryKey
         keys_mail(&author, &Mail::Confirmed(first, endorsements), &mut Rng::seed_from_u64(1));
     let is_refused = Rc::new(Cell::new(false));
     let seen = is_refused.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let refusal = Refusal::BadCredential;
         let expected = ToDevice::Refused { topic, operation: Operation::Submit, refusal };
         seen.set(seen.get() || matches!(&packet.message, Message::ToDevice(said) if *said == expected));
-        Fate::Deliver
     });
     world.act(phone, |core| core.with_membership(|_, host| host.post(topic, record.into())));
     world.run_until("it is refused", |_| is_refused.get());
@@ -580,6 +579,7 @@ fn a_key_that_never_took_over_is_refused_while_another_replacement_is_locked() {
         }
         Fate::Deliver
     });
+    world.allow_idle_tamper();
     world.run_until("it is locked", |_| has_lock.get());
     assert!(resume_recovery(&mut world, phone, &never).is_err());
 }

@@ -23,6 +23,9 @@ pub fn linked(world: &mut World, linker: Dev) -> Dev {
 /// The device goes on running, and never hears that it is revoked.
 pub fn lose(world: &mut World, by: Dev, lost: Dev) {
     world.deafen(lost);
+    if !world.is_running(lost) {
+        world.allow_idle_tamper();
+    }
     let change = revoke(world, by, lost);
     world.await_outcome(by, change).unwrap();
 }

@@ -21,11 +21,10 @@ use crate::support::seconds;
 pub fn use_up_quota(world: &mut World, thief: Dev) {
     let refusers = Rc::new(RefCell::new(BTreeSet::new()));
     let noted = refusers.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Refused { refusal: Refusal::Quota(_), .. }) = packet.message {
             noted.borrow_mut().extend(packet.from.relay());
         }
-        Fate::Deliver
     });
     let (identity, rng) = (world.device(thief).membership().identity().clone(), &mut Rng::seed_from_u64(1));
     let junk = Mail::InvitationWithout(GroupId([0; 32]), vec![DeviceId([0; 32]); 1500]);

@@ -168,15 +168,12 @@ fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_r
     collude(&mut world, lost, lost);
     let (proposals, votes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
     let (proposed, voted) = (proposals.clone(), votes.clone());
-    world.tamper(move |packet| {
-        match packet.message {
-            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) => {
-                proposed.set(proposed.get() + 1)
-            }
-            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => voted.set(voted.get() + 1),
-            _ => {}
+    world.watch(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) => {
+            proposed.set(proposed.get() + 1)
         }
-        Fate::Deliver
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => voted.set(voted.get() + 1),
+        _ => {}
     });
     let joining = accept(&mut world, lost, &link);
     world.run_for(seconds(10));
@@ -365,6 +362,8 @@ fn assert_a_hidden_seat_is_found_after_an_upgrade(revoke_by: impl FnOnce(&mut Wo
         Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Inbox(_), .. })) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    // The device is mostly gone before it can announce its seat.
+    world.allow_idle_tamper();
     let link = invite(&mut world, bob, hidden, Role::Editor);
     accept(&mut world, lost, &link);
     world.run_until("it has the seat", |world| world.is_member(lost, hidden));
@@ -461,11 +460,10 @@ fn a_revocation_that_an_earlier_release_stored_is_carried() {
 fn count_welcomes(world: &mut World) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let counted = count.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
             counted.set(counted.get() + usize::from(!value.welcome.is_empty()));
         }
-        Fate::Deliver
     });
     count
 }
@@ -630,6 +628,8 @@ fn a_false_add_that_meets_its_authors_promotion_stalls_nobody() {
 
 fn agree_to_all_at_relay_2(world: &mut World) {
     world.make_liar(relay(2), &[Lie::Equivocate], 1.0);
+    // It may never come to a vote.
+    world.allow_idle_tamper();
     world.tamper(|packet| {
         if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { finding, .. })) =
             &mut packet.message
@@ -678,11 +678,10 @@ fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat_in_a_n
     agree_to_all_at_relay_2(&mut world);
     let voters = Rc::new(Cell::new(RelaySet::default()));
     let seen = voters.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) = &packet.message {
             seen.set(seen.get().iter().chain([vote.relay]).collect());
         }
-        Fate::Deliver
     });
     world.create_group(lost);
     world.run_for(seconds(20));
@@ -703,6 +702,9 @@ fn a_new_group_waits_only_so_long_for_a_fourth_relays_check() {
             Message::Peer(PeerMessage::Epoch(_)) if packet.from.relay() >= Some(relay(3)) => Fate::Drop,
             _ => Fate::Deliver,
         });
+        if are_down {
+            world.allow_idle_tamper();
+        }
         // Its outcome also waits for relays that are in touch and never take the epoch.
         let (group, change) = world.create_group(ann);
         let is_certified =

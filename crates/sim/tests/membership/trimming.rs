@@ -158,7 +158,7 @@ fn a_removed_device_is_told_so_and_handed_nothing() {
     world.commit(ann, group, world.removing(bob));
     age(&mut world, ann, group);
     world.save(ann, group, "later");
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToDevice(ToDevice::Epoch { reply, .. }) = &packet.message
             && packet.to == bob.into()
         {
@@ -170,7 +170,6 @@ fn a_removed_device_is_told_so_and_handed_nothing() {
             );
             assert!(!is_content, "{reply:?}");
         }
-        Fate::Deliver
     });
     world.start(bob);
     world.open(bob, group);

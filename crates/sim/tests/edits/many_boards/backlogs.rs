@@ -68,7 +68,7 @@ fn an_edit_without_receipts_stops_the_sealing_on_every_board() {
     world.set(ann, boards[0], "key", "1");
     world.run_for(ms(2_100));
     let other = Topic::Board(boards[1]);
-    let sent = meter(&mut world, move |packet| {
+    let sent = world.meter_or_none(move |packet| {
         is_submission(request_from(packet, ann).filter(|it| it.topic() == other))
     });
     world.set(ann, boards[1], "key", "1");

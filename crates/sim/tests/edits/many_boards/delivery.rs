@@ -4,7 +4,7 @@ use tessellate_sim::{World, ms, nth_board};
 use tessellate_wire::device::Request;
 
 use super::read;
-use crate::{meter, request_from, team};
+use crate::{request_from, team};
 
 /// A reader that took one board's shorthand for another's would recover, by fetching what it had missed.
 #[test]
@@ -15,9 +15,8 @@ fn edits_that_alternate_between_two_boards_all_arrive_live() {
     for device in [ann, bob] {
         boards.into_iter().for_each(|board| _ = read(&mut world, device, board));
     }
-    let fetches = meter(&mut world, move |packet| {
-        matches!(request_from(packet, bob), Some(Request::Fetch { .. })).into()
-    });
+    let fetches = world
+        .meter_or_none(move |packet| matches!(request_from(packet, bob), Some(Request::Fetch { .. })).into());
     for key in 0..20 {
         world.set(ann, boards[key % 2], &key.to_string(), "1");
         world.run_for(ms(300));

@@ -10,7 +10,7 @@ use tessellate_wire::record::{Header, Record};
 
 use super::{read, records_at, remove, save_and_close};
 use crate::liars::tell_in;
-use crate::{await_key, message_to, meter, request_from, team};
+use crate::{await_key, message_to, request_from, team};
 
 #[test]
 fn a_removed_device_that_stays_subscribed_is_sent_nothing_of_any_board() {
@@ -28,7 +28,7 @@ fn a_removed_device_that_stays_subscribed_is_sent_nothing_of_any_board() {
         _ => Fate::Deliver,
     });
     remove(&mut world, ann, group, eve);
-    let told = meter(&mut world, move |packet| match message_to(packet, eve) {
+    let told = world.meter_or_none(move |packet| match message_to(packet, eve) {
         Some(ToDevice::Run { topic, .. } | ToDevice::Changed { topic }) => topic.group().is_some().into(),
         _ => 0,
     });

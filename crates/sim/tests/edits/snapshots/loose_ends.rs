@@ -245,7 +245,7 @@ fn a_missing_blob_holds_up_snapshots_while_a_relay_that_may_have_it_is_unheard()
     world.run_for(MINUTE);
     world.kill(relay(4));
     world.run_for(MINUTE);
-    let notices = meter(&mut world, notices_from(ann));
+    let notices = world.meter_or_none(notices_from(ann));
     write(&mut world, ann, group, 400);
     world.run_for(MINUTE);
     assert_eq!(notices.get(), 0);

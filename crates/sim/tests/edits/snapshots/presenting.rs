@@ -294,10 +294,9 @@ fn a_drag_beside_an_open_link_is_renewed_at_the_usual_pace_and_once_at_its_end()
     world.await_outcome(ann, change).unwrap();
     let snapshots = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = snapshots.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let notice = super::notice_from(packet, ann);
         seen.borrow_mut().extend(notice.map(|record| super::parse_notice(record).blob));
-        Fate::Deliver
     });
     for step in 0..150 {
         world.set(ann, group, "x", &step.to_string());
@@ -402,6 +401,8 @@ fn an_old_link_is_revoked_while_a_new_one_waits_for_its_snapshot() {
     let invite = world.act(ann, |core| core.with_membership(|it, host| it.invites(host, group)))[0].invite;
     type_and_delete(&mut world, ann, group);
     world.tamper(move |packet| super::notice_from(packet, ann).map_or(Fate::Deliver, |_| Fate::Drop));
+    // The revocation may be done before the snapshot.
+    world.allow_idle_tamper();
     let (_, new) = ask_for_link(&mut world, ann, group);
     world.commit(ann, group, Change::RevokeInvite { invite });
     assert!(world.outcome(ann, new).is_none());
@@ -418,6 +419,8 @@ fn an_add_that_waits_for_its_snapshot_holds_up_no_deletion_and_no_removal() {
         world.kill(bob);
         type_and_delete(&mut world, ann, group);
         world.tamper(move |packet| super::notice_from(packet, ann).map_or(Fate::Deliver, |_| Fate::Drop));
+        // The urgent change may be done before the snapshot.
+        world.allow_idle_tamper();
         let add = world.change(ann, group, Change::Add { users: vec![guest], role: Role::Admin });
         let urgent = match case {
             0 => Change::Delete,

@@ -63,6 +63,7 @@ fn a_quiet_board_is_trimmed_although_questions_are_lost() {
 fn a_few_oversized_edits_call_for_a_snapshot_and_then_no_more_are_asked_for() {
     let (mut world, [ann, _], group) = pair(1);
     let asked = lose(&mut world, Asks::ToTake, 0..0);
+    world.allow_idle_tamper();
     for letter in ["a", "b", "c", "d"] {
         world.set(ann, group, "large", &letter.repeat(100_000));
         world.run_for(Duration::from_secs(1));

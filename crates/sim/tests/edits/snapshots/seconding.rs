@@ -29,7 +29,7 @@ fn one_users_two_devices_get_nothing_trimmed_while_another_user_writes() {
     let ([ann, bob], group) = team(&mut world);
     let laptop = second_device(&mut world, ann, group);
     world.kill(bob);
-    let questions = meter(&mut world, move |packet: &Packet| {
+    let questions = world.meter_or_none(move |packet: &Packet| {
         let asks = |device| {
             matches!(message_to(packet, device), Some(ToDevice::SnapshotWanted { confirm: Some(_), .. }))
         };

@@ -49,7 +49,7 @@ fn snapshot_after(spoil: fn(&mut World, [Dev; 2], GroupId)) -> (usize, usize, u6
     spoil(&mut world, [ann, bob], group);
     world.run_for(Duration::from_secs(3));
     let proposals = meter(&mut world, notices_from(ann));
-    let confirmations = meter(&mut world, notices_from(bob));
+    let confirmations = world.meter_or_none(notices_from(bob));
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_for(Duration::from_secs(3));
     ask_to_confirm(&mut world, bob, 1, group);
@@ -139,6 +139,7 @@ fn overtaken_snapshots_are_freed_however_many_there_are() {
             }
             _ => Fate::Deliver,
         });
+        world.allow_idle_tamper();
         write(&mut world, ann, group, 2);
         ask_for_snapshot(&mut world, ann, 0, group);
         world.run_for(Duration::from_secs(2));
@@ -233,6 +234,8 @@ fn confirming_a_snapshot_twice_holds_up_no_edit() {
         Some(ToDevice::Saved(_)) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    // Relays need send no proof for a notice.
+    world.allow_idle_tamper();
     let confirmations = meter(&mut world, notices_from(bob));
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_until("it is confirmed", |_| confirmations.get() == 1);

@@ -38,7 +38,7 @@ fn boards_that_were_made_offline_in_a_new_group_reach_a_hire_who_fetches_only_th
     assert_eq!(unread(&mut world, ann, group), [].into());
 
     let (hire, opened) = (add_member(&mut world, ann, group, 2, Role::Viewer), boards[7]);
-    let strays = meter(&mut world, move |packet| {
+    let strays = world.meter_or_none(move |packet| {
         let board = request_from(packet, hire).and_then(|request| request.topic().board());
         board.is_some_and(|board| ![group.first_board(), group.index(), opened].contains(&board)).into()
     });
@@ -141,7 +141,7 @@ fn a_group_with_one_board_has_a_date_and_an_unread_mark_with_no_further_subscrip
     let mut world = World::new(5);
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
-    let further = meter(&mut world, move |packet| {
+    let further = world.meter_or_none(move |packet| {
         matches!(request_from(packet, bob), Some(Request::Subscribe { topic: Topic::Group(_), .. })).into()
     });
     let entry = |world: &mut World| {

@@ -7,7 +7,7 @@ use tessellate_wire::BoardId;
 use tessellate_wire::device::Request;
 
 use super::{await_settled, create, create_boards, visit, write_and_close};
-use crate::{add_member, await_key, meter, request_from, team};
+use crate::{add_member, await_key, request_from, team};
 
 const SECRET: &str = "the salary";
 
@@ -129,7 +129,7 @@ fn a_hire_gets_nothing_that_was_deleted_on_closed_boards_and_the_others_stay_clo
             world.close(writer, *board);
         }
         world.run_for(ms(2_000));
-        let needless = meter(&mut world, move |packet| match request_from(packet, ann) {
+        let needless = world.meter_or_none(move |packet| match request_from(packet, ann) {
             Some(Request::Subscribe { topic, .. }) => {
                 topic.board().is_some_and(|id| clean.contains(&id)).into()
             }

@@ -189,7 +189,7 @@ fn a_liar_cannot_have_a_device_open_a_board_that_nobody_has_made() {
         }
         Fate::Deliver
     });
-    let requests = meter(&mut world, move |packet| {
+    let requests = world.meter_or_none(move |packet| {
         request_from(packet, bob).is_some_and(|request| request.topic() == Topic::Board(made_up)).into()
     });
     write_and_close(&mut world, ann, boards[0], "news");

@@ -16,7 +16,7 @@ use crate::{add_member, await_key, message_to, meter, move_to, relay_of, team};
 
 /// How many edits or chunks its relay hands a device that asks for all of a topic, as changed code might.
 pub fn pry(world: &mut World, device: Dev, topic: Topic) -> usize {
-    let handed = meter(world, move |packet| match message_to(packet, device) {
+    let handed = world.meter_or_none(move |packet| match message_to(packet, device) {
         Some(ToDevice::Page { topic: of, runs, .. }) if *of == topic => {
             let headers = runs.iter().flat_map(|run| run.records.iter()).filter_map(Header::of);
             headers.filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk)).count()
@@ -34,14 +34,13 @@ pub fn pry(world: &mut World, device: Dev, topic: Topic) -> usize {
 fn snapshots_uploaded(world: &mut World) -> std::rc::Rc<std::cell::RefCell<Vec<Topic>>> {
     let seen = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
     let noted = seen.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit {
             topic: topic @ Topic::Blob(..), ..
         })) = &packet.message
         {
             noted.borrow_mut().push(*topic);
         }
-        Fate::Deliver
     });
     seen
 }
@@ -212,6 +211,7 @@ fn a_newcomer_reads_a_story_that_was_trimmed_before_the_newest_snapshot_took_ano
     tell_stories(&mut world, group, &[0, 1, 2, 3].map(|peer| (peer, 1, "a")));
     snapshot(&mut world, ann, group);
     crate::claims::keep_records_at(&mut world, &[3]);
+    world.allow_idle_tamper();
     tell_stories(&mut world, group, &[(0, 1, "b"), (1, 1, "b"), (2, 1, "b"), (3, 1, "xy")]);
     world.run_for(ms(1_000));
     world.isolate(relay(3));

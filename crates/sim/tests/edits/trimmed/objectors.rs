@@ -37,6 +37,9 @@ fn an_objector_gets_the_edit_back_whichever_relay_withholds_the_earlier_snapshot
             }
             Fate::Deliver
         });
+        if crate::relay_of(&world, viewer) != Some(liar) {
+            world.allow_idle_tamper();
+        }
         world.recover(viewer, group);
         assert!(has_edit(&world, viewer, group), "{liar:?} keeps a saved edit from it");
         world.run_for(ms(300_000));

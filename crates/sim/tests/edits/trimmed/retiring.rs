@@ -14,7 +14,7 @@ use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
 use super::{pass_hours, race, snapshot, world};
 use crate::snapshots::{absent_viewer, ask_for_snapshot, trimmed_at};
-use crate::{add_member, await_key, count_events, liars, message_to, meter, team};
+use crate::{add_member, await_key, count_events, liars, message_to, team};
 
 /// Every relay crashes and then takes an edit, so many times.
 fn crash(world: &mut World, writers: &[Dev; 5], group: GroupId, rounds: usize) {
@@ -38,7 +38,7 @@ fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> usize {
 fn longest_list(world: &mut World) -> Rc<Cell<usize>> {
     let longest = Rc::new(Cell::new(0));
     let seen = longest.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let length = match &packet.message {
             Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, trimmed, .. }) => {
                 heads.len().max(trimmed.len())
@@ -67,7 +67,6 @@ fn longest_list(world: &mut World) -> Rc<Cell<usize>> {
             _ => 0,
         };
         seen.set(seen.get().max(length));
-        Fate::Deliver
     });
     longest
 }
@@ -188,7 +187,7 @@ fn a_wiped_relay_offers_no_snapshot_whose_list_of_retired_logs_is_gone() {
     world.run_for(Duration::from_secs(60));
 
     let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
-    let surplus = meter(&mut world, move |packet| match message_to(packet, newcomer) {
+    let surplus = world.meter_or_none(move |packet| match message_to(packet, newcomer) {
         Some(ToDevice::Heads { snapshots, .. }) => {
             let headers = snapshots.iter().filter_map(Header::of);
             headers.filter(|header| header.kind == Kind::Snapshot).count().saturating_sub(2)

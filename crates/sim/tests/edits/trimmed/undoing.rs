@@ -150,7 +150,7 @@ fn each_users_objection_holds_a_trim_for_a_day_and_only_once() {
     assert!(has_edit(&world, second, group), "a snapshot that is objected to is loaded");
     world.recover(second, group);
     pass_hours(&mut world, 20);
-    let posts = meter(&mut world, move |packet| {
+    let posts = world.meter_or_none(move |packet| {
         usize::from(matches!(request_from(packet, first), Some(Request::Notice { .. })))
     });
     world.recover(first, group);
@@ -264,7 +264,7 @@ fn a_viewer_objects_to_a_round_once_whichever_user_it_signs_in_as() {
     world.run_for(MINUTE);
     change_user(&mut world, viewer, 1);
     open(&mut world, viewer, group);
-    let posts = meter(&mut world, move |packet| {
+    let posts = world.meter_or_none(move |packet| {
         usize::from(matches!(request_from(packet, viewer), Some(Request::Notice { .. })))
     });
     world.act(viewer, |core| core.recover_board(group.first_board())).unwrap();

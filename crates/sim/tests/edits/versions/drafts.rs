@@ -179,11 +179,14 @@ fn two_running_copies() -> (World, [Dev; 3], GroupId) {
     world.start(copy);
     world.run_for(ms(30_000));
     stall_edits(&mut world, vec![copy]);
+    // It sends nothing more unless the script goes on for long.
+    world.allow_idle_tamper();
     crate::trimmed::remove_attachment(&mut world, ann, group, video);
     await_saved(&mut world, bob, group, version).unwrap();
     (world, [ann, bob, copy], group)
 }
 
+#[track_caller]
 fn stall_edits(world: &mut World, devices: Vec<Dev>) {
     world.stop_tampering();
     world.tamper(move |packet| {

@@ -17,6 +17,7 @@ fn begun(is_announced: bool) -> (World, [Dev; 2], GroupId, VersionId) {
     sync(&mut world, bob, group);
     stall_uploads(&mut world, bob);
     if !is_announced {
+        world.allow_idle_tamper();
         world.isolate(bob);
     }
     world.act(bob, |core| core.hold_versions_in_outbox());
