@@ -1,7 +1,8 @@
 //! The main job, with no faults and with simple ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Setup, World, relay};
+use tessellate_sim::{Message, Packet, Setup, World, ms, relay};
+use tessellate_wire::peer::PeerMessage;
 
 #[test]
 fn an_edit_is_saved_and_seen() {
@@ -31,4 +32,24 @@ fn everything_survives_the_whole_federation_losing_power() {
     world.commit(ann, group, Change::Add { users, role: tessellate_device::membership::Role::Editor });
     world.settle();
     assert_eq!(world.board(bob, group)["colour"], "red");
+}
+
+#[test]
+fn one_more_packet_changes_no_id_and_no_later_time() {
+    let play = |seed, is_disturbed| {
+        let mut world = World::new(seed);
+        world.run_for(ms(1_000));
+        if is_disturbed {
+            let [from, to] = [0, 1].map(|seat| world.nodes()[seat].into());
+            world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Pulse) });
+        }
+        world.run_for(ms(1_000));
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let edit = world.set(ann, group, "colour", "red");
+        world.run_until("the edit is saved", |world| world.is_saved(edit));
+        (group, edit, world.now())
+    };
+    let changed: Vec<u64> = (0..20).filter(|seed| play(*seed, false) != play(*seed, true)).collect();
+    assert_eq!(changed, [0; 0]);
 }
