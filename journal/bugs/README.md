@@ -538,6 +538,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Operators and disks
 
+- **Partly open:** [Compaction fell behind while idle, and the store then hung for good](compaction-falls-behind.md)
 - **Partly open:** [An old node that was given the newcomer's key went on as its twin](replaced-node-gets-the-new-key.md)
 - [Two relays with the same wrong clock gave devices their date](two-wrong-clocks-give-the-date.md)
 - [Three of the operator's commands succeeded in vain](commands-that-passed-in-vain.md)
