@@ -98,3 +98,23 @@ tests:
           - exp_labels: { instance: worn, severity: warning, reason: too_fast }
             exp_annotations:
               summary: The node keeps refusing with too_fast. Look at operator top.
+  # Node "slow" sends devices away for half of the time, and node "calm" did so once.
+  - interval: 1m
+    input_series:
+      - { series: 'tessellate_slow{instance="slow"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 }
+      - { series: 'tessellate_slow{instance="calm"}', values: 0+0x12 1 0+0x7 }
+      - { series: 'tessellate_turned_away_total{instance="slow"}', values: 0+600x20 }
+      - { series: 'tessellate_turned_away_total{instance="calm"}', values: 0+0x12 9000+0x7 }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TessellateNodeIsSlow
+        exp_alerts:
+          - exp_labels: { instance: slow, severity: warning }
+            exp_annotations:
+              summary: The node keeps sending devices to other relays. Replace its machine, or move shards off it.
+      - eval_time: 20m
+        alertname: TessellateTurningAway
+        exp_alerts:
+          - exp_labels: { instance: slow, severity: warning }
+            exp_annotations:
+              summary: The node has no time for all its new connections. Add a node.

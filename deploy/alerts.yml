@@ -78,6 +78,20 @@ groups:
         annotations:
           summary: The node lacks processor time, and leaves other relays' edits to repair.
 
+      - alert: TessellateNodeIsSlow
+        expr: avg_over_time(tessellate_slow[10m]) > 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node keeps sending devices to other relays. Replace its machine, or move shards off it.
+
+      - alert: TessellateTurningAway
+        expr: rate(tessellate_turned_away_total[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has no time for all its new connections. Add a node.
+
       - alert: TessellateTrunkFull
         expr: rate(tessellate_trunk_dropped_frames_total[5m]) > 0
         for: 10m

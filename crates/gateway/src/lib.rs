@@ -115,6 +115,7 @@ impl Gateway {
     }
 
     pub fn handle_verdict(&mut self, cx: &mut Context, Verdict { session: id, identity }: Verdict) {
+        self.lobby.greetings.pop_front();
         let Some(session) = self.sessions.get_mut(id) else { return };
         let (device, user) = match identity {
             Ok(admitted) if self.blocked_users.contains(&admitted.user) => {
@@ -187,7 +188,9 @@ impl Gateway {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// `sent_away` is the share of its devices that the node should do without.
+    pub fn tick(&mut self, cx: &mut Context, sent_away: f32) {
+        self.outlook.send_away(cx, &mut self.sessions, sent_away);
         self.uplinks.keep_alive(cx);
         self.brake.tick(cx.now());
         if self.has_long_backlogs {
@@ -257,6 +260,7 @@ impl Gateway {
                 self.jobs.push_back(admission);
                 cx.outputs.push_back(Outgoing::GatewayJob);
                 session.stage = Stage::Verifying(Vec::new(), 0);
+                self.lobby.greetings.push_back(cx.now());
             }
             (Stage::Challenged(_), _) | (_, ToRelay::Hello(_)) => {
                 return Err(Refusal::Malformed("a connection begins with exactly one Hello".into()));
@@ -336,7 +340,7 @@ impl Gateway {
     }
 
     fn send_pong(&mut self, cx: &mut Context, id: SessionId) {
-        self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
+        self.answer(cx, id, &self.outlook.pong(cx, self.has_refugees()));
         if self.outlook.is_congested(cx) {
             self.answer(cx, id, &ToDevice::Congested);
         }

@@ -5,10 +5,11 @@
 //! subscriptions to mail and to closed boards wait.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
-use tessellate_wire::{Map, Topic};
+use tessellate_wire::{Map, Time, Topic};
 
 use super::Gateway;
 use crate::SessionId;
@@ -25,8 +26,10 @@ const MAX_HELD_BYTES: usize = MAX_FRAME_BYTES / 128;
 #[derive(Default)]
 pub struct Lobby {
     /// Devices that have lost a session in the middle of work, and the others.
-    lines: [VecDeque<SessionId>; 2],
+    lines: [VecDeque<(Time, SessionId)>; 2],
     held: Map<SessionId, Held>,
+    /// When each greeting came that is still being checked.
+    pub greetings: VecDeque<Time>,
 }
 
 #[derive(Default)]
@@ -39,11 +42,6 @@ struct Held {
 impl Lobby {
     pub fn is_empty(&self) -> bool {
         self.lines.iter().all(VecDeque::is_empty)
-    }
-
-    /// Whether a crowd that has failed over is still being taken in.
-    pub fn has_refugees(&self) -> bool {
-        self.lines[0].len() > CROWD
     }
 
     pub fn holds(&self, id: SessionId) -> bool {
@@ -86,10 +84,21 @@ fn weight_of(request: &Request) -> usize {
 }
 
 impl Gateway {
+    /// Whether a crowd that has failed over is still being taken in.
+    pub fn has_refugees(&self) -> bool {
+        self.lobby.lines[0].len() > CROWD
+    }
+
+    /// The longest that a new session has now waited to be checked or started.
+    pub fn wait(&self, now: Time) -> Duration {
+        let firsts = self.lobby.lines.iter().filter_map(|line| Some(&line.front()?.0));
+        firsts.chain(self.lobby.greetings.front()).min().map_or(Duration::ZERO, |since| now - *since)
+    }
+
     /// Holds back the session's requests until its turn comes. Its pings are answered meanwhile.
     pub(super) fn enter_lobby(&mut self, cx: &mut Context, id: SessionId, is_hurried: bool) {
         let line = &mut self.lobby.lines[usize::from(!is_hurried)];
-        line.push_back(id);
+        line.push_back((cx.now(), id));
         self.lobby.held.insert(id, Held { is_hurried, ..Held::default() });
         if line.len() > CROWD {
             self.answer(cx, id, &ToDevice::Crowded);
@@ -109,7 +118,7 @@ impl Gateway {
     pub fn start_sessions(&mut self, cx: &mut Context) {
         for (line, class) in [Class::HurriedSessions, Class::NewSessions].into_iter().enumerate() {
             while cx.scheduler.has_credit(class)
-                && let Some(id) = self.lobby.lines[line].pop_front()
+                && let Some((_, id)) = self.lobby.lines[line].pop_front()
             {
                 let requests = self.start_session(cx, id);
                 cx.scheduler.charge(class, REQUEST_COST * requests);

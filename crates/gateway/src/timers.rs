@@ -18,6 +18,12 @@ pub const LINE_RATE_HOLDS: Duration = Duration::from_secs(3);
 pub const READING_MEMORY: Duration = Duration::from_millis(250);
 /// A quiet session is no longer told when relays come and go. It learns that from its next pong.
 pub const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
+/// After a few such changes in a row: sessions are told of one more. A peer that comes and goes would cost a write to each.
+pub const NEWS_EVERY: Duration = Duration::from_secs(5);
+/// A quiet session costs a slow node less than its move would cost another, and is not sent away.
+pub const WORKING_WITHIN: Duration = Duration::from_secs(2);
+/// A device that has been sent away may come back. Each gets between one and three times this.
+pub const AWAY_FOR: Duration = Duration::from_secs(20);
 /// A device's requests are this far ahead of their rate: they are refused. It can subscribe to all its groups at
 /// once.
 pub const REQUEST_BURST: Duration = Duration::from_secs(10);

@@ -92,7 +92,7 @@ impl Uplink {
     }
 
     fn awaited_for(&self, cx: &Context) -> Duration {
-        if self.activity == Activity::Resting { Duration::ZERO } else { cx.now() - self.end.heard_at }
+        if self.activity == Activity::Resting { Duration::ZERO } else { cx.silence_since(self.end.heard_at) }
     }
 
     fn is_quiet(&self, cx: &Context) -> bool {

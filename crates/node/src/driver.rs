@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
-use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
+use tessellate_relay::{Boot, Lag, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
@@ -15,13 +15,12 @@ use tessellate_wire::{Charter, Clock, Features, NodeId, RelaySet, Release, Shard
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
-use crate::devices::listener::IS_STARVED;
+use crate::devices::entrance::Entrance;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::orders::Orders;
 use crate::report::Effort;
-use crate::share::ShareGauge;
-use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, PROBE_EVERY};
+use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files, newest};
@@ -46,6 +45,7 @@ pub struct Parts {
     pub trunks: Trunks,
     pub jobs: Jobs,
     pub devices: Devices,
+    pub entrance: Arc<Entrance>,
     pub orders: Arc<Orders>,
 }
 
@@ -56,7 +56,7 @@ pub struct Driver {
     run: u32,
     started: Instant,
     space: DiskSpace,
-    share: ShareGauge,
+    last_turn: Duration,
     has_unread_inputs: bool,
     /// The input that ended the last rest, for the next turn.
     interruption: Option<Input>,
@@ -114,7 +114,7 @@ impl Driver {
             run: u32::from_le_bytes(files::random()),
             started,
             space: DiskSpace::default(),
-            share: ShareGauge::open(),
+            last_turn: Duration::ZERO,
             has_unread_inputs: true,
             interruption: None,
             leaving: None,
@@ -188,7 +188,7 @@ impl Driver {
             match event.token() {
                 MAILBOX => {}
                 TRUNKS => self.parts.trunks.set_readable(),
-                _ => self.parts.devices.handle_event(event),
+                _ => self.parts.devices.handle_event(event, now),
             }
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
@@ -196,12 +196,14 @@ impl Driver {
         self.core.set_disk_behind(is_backlogged);
         self.core.set_disk_overflowing(is_overflowing);
         UNFLUSHED_BYTES.store(self.core.store_mut().unflushed_bytes() as u64, Ordering::Relaxed);
-        if let Some(share) = self.share.poll(now) {
-            self.core.set_processor_share(share);
-            IS_STARVED.store(self.core.is_starved(), Ordering::Relaxed);
-        }
+        self.parts.entrance.note_turn(now, self.core.strain());
+        let devices_since = self.parts.devices.unread_since();
         self.parts.devices.begin_reading(now);
-        self.read_trunks(now);
+        let arrivals = [self.read_trunks(now), devices_since];
+        let age = |since: Option<Instant>| since.map_or(Duration::ZERO, |since| now - since);
+        let (oldest, unread) =
+            (age(arrivals.into_iter().flatten().min()), age(self.parts.trunks.unread_since()));
+        self.core.set_lag(Lag { oldest, unread, last_turn: self.last_turn });
         self.parts.devices.finish_reading(&mut self.core, now);
         self.end_turn(now);
     }
@@ -223,7 +225,8 @@ impl Driver {
         self.core.end_turn();
         self.carry_out(now);
         self.turns += 1;
-        self.busy += now.elapsed();
+        self.last_turn = now.elapsed();
+        self.busy += self.last_turn;
         if now >= self.charter_checked_at + GAUGE_EVERY {
             self.charter_checked_at = now;
             if !self.parts.home.is_charter_stored() && self.parts.home.store_charter().is_ok() {
@@ -232,10 +235,14 @@ impl Driver {
         }
     }
 
-    fn read_trunks(&mut self, now: Instant) {
+    /// Returns when the first packet arrived.
+    fn read_trunks(&mut self, now: Instant) -> Option<Instant> {
+        let has_time = || now.elapsed() < LONGEST_HANDLING;
+        while self.core.handle_put_off_frame() && has_time() {}
         let mut charters = Vec::new();
-        self.parts.trunks.receive(|arrival| match arrival {
-            Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
+        let first_arrival = self.parts.trunks.receive(|arrival| match arrival {
+            Arrival::Frame(from, lane, frame) if has_time() => self.core.handle_peer_frame(from, lane, frame),
+            Arrival::Frame(from, lane, frame) => self.core.put_off_peer_frame(from, lane, frame),
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Order(call, order) => self.parts.orders.take(call, order),
             Arrival::Question(call, text) => {
@@ -244,6 +251,7 @@ impl Driver {
             Arrival::Charter(charter) => charters.push(charter),
         });
         charters.iter().for_each(|charter| self.learn(now, charter));
+        first_arrival
     }
 
     /// Peers go first: they are furthest away, and devices may take thousands of writes.
@@ -392,6 +400,7 @@ impl Driver {
             disk_total_bytes: self.space.total_bytes,
             certificate_expires_unix_s: *CERTIFICATE_EXPIRY.lock().expect("nothing panics under this lock"),
             is_disk_nearly_full: self.space.is_nearly_full,
+            turned_away: self.parts.entrance.turned_away(),
             turns: self.turns,
             busy: self.busy,
             effort: Effort {

@@ -23,7 +23,6 @@ mod orders;
 mod process;
 pub mod report;
 mod services;
-mod share;
 mod timers;
 pub mod trunk;
 mod watcher;

@@ -30,6 +30,7 @@ fn describe_node(page: &mut Page, report: &Report) {
             "The other owners of its shards are all healthy.",
             report.unready_peers.is_empty(),
         ),
+        ("slow", "The node is slow beside its peers, and sends devices to them.", core.is_slow),
         ("disk_nearly_full", "The node is refusing records.", report.is_disk_nearly_full),
     ];
     let counts = [
@@ -61,6 +62,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("deliveries_total", "Live records handed to devices.", core.deliveries),
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),
+        ("turned_away_total", "Connections refused before their handshakes.", report.turned_away),
         ("blocked_users", "Users that the operator has shut out.", core.blocked_users as u64),
         (
             "unknown_messages_total",
@@ -76,6 +78,7 @@ fn describe_node(page: &mut Page, report: &Report) {
     ];
     let times = [
         ("uptime_seconds", "Time since the node started.", report.uptime),
+        ("wait_seconds", "How long live work has lately waited, from its arrival to its answer.", core.wait),
         ("sync_wait_seconds", "How long a write has now been waiting for the disk.", core.sync_wait),
         ("flush_wait_seconds", "How long the store has now been flushing its tail.", report.flush_wait),
         ("busy_seconds_total", "Time that the main thread spent working.", report.busy),

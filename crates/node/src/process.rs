@@ -18,6 +18,7 @@ use tracing_subscriber::EnvFilter;
 use crate::blocklist::{Blocklist, Keeper};
 use crate::bucket::BucketJobs;
 use crate::config::LogFormat;
+use crate::devices::entrance::Entrance;
 use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
 use crate::endorsements::Endorsements;
@@ -73,7 +74,8 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     newest::publish(&home.charter);
-    let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
+    let entrance = Arc::new(Entrance::new(boot));
+    let services = services::start(&home, &entrance, descriptors, watcher.browser_tls(), &mailbox)?;
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), bucket, &mailbox)?;
@@ -89,7 +91,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
 
     tracing::info!(name, shards = ?home.shards(), version = env!("CARGO_PKG_VERSION"), "started");
-    let parts = Parts { home, poll, inputs, trunks, jobs, devices, orders: orders.clone() };
+    let parts = Parts { home, poll, inputs, trunks, jobs, devices, entrance, orders: orders.clone() };
     let exit = Driver::new(parts, store, boot, vouched).run()?;
     drop(services);
     if (exit == Exit::StartOver || orders.wants_restart()) && !stop_signals.end_process_from_now_on() {

@@ -63,6 +63,9 @@ pub struct Report {
     pub is_disk_nearly_full: bool,
     /// Of the one that browsers are served.
     pub certificate_expires_unix_s: Option<i64>,
+    /// Connections that it had no time for.
+    #[serde(default)]
+    pub turned_away: u64,
     pub turns: u64,
     /// Time that the main thread spent working. Near `uptime`, the node is saturated.
     pub busy: Duration,

@@ -2,19 +2,17 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::Context;
-use tessellate_relay::Boot;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 
 use crate::admin::Reach;
+use crate::devices::entrance::Entrance;
 use crate::devices::listener::{self, Tls};
 use crate::devices::proxies::{Networks, Proxies};
 use crate::mailbox::{Input, Mailbox};
-use crate::timers::CLOSED_WHEN_EMPTY;
 use crate::{Home, admin};
 
 /// When cores are short, a storm of handshakes yields to the edits of devices already connected.
@@ -24,7 +22,7 @@ const HANDSHAKE_NICENESS: i32 = 5;
 /// Everything stops when the runtime is dropped.
 pub fn start(
     home: &Home,
-    boot: Boot,
+    entrance: &Arc<Entrance>,
     descriptors: Arc<Semaphore>,
     browser_tls: Option<Tls>,
     mailbox: &Mailbox,
@@ -45,12 +43,11 @@ pub fn start(
     let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default()));
     let browsers =
         config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone()));
-    let opens_at = Instant::now() + CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();
     for (address, tls, ingresses) in devices.into_iter().chain(browsers) {
         let proxies = Arc::new(Proxies { balancers: config.listen.balancers.clone(), ingresses });
         runtime.spawn(listener::serve(
             bind(address)?,
-            opens_at,
+            entrance.clone(),
             tls,
             proxies,
             descriptors.clone(),

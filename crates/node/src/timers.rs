@@ -10,8 +10,10 @@ pub const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The same while the disk's free space is little above its reserve.
 pub const WATCH_CLOSELY_EVERY: Duration = Duration::from_millis(10);
-/// The main thread's share of a processor is read.
-pub const SHARE_EVERY: Duration = Duration::from_millis(200);
+/// A turn has handled peers' frames for this long: it takes only the heartbeats from the rest, and keeps those for later.
+pub const LONGEST_HANDLING: Duration = Duration::from_millis(60);
+/// The main thread has begun no turn for this long, as even an idle one would have: fewer connections are taken.
+pub const TURN_OVERDUE: Duration = Duration::from_millis(250);
 /// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
 /// A node compares its blocklist with one sibling's.
@@ -27,6 +29,8 @@ pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub const CLOSED_WHEN_EMPTY: Duration = Duration::from_secs(2);
 /// A device that has not finished its handshakes is dropped.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A caller that has been turned away is hung up on. Done before its first bytes were read, that would reset the answer.
+pub const FAREWELL: Duration = Duration::from_secs(1);
 /// After a failure to accept a connection: the listener tries again.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// A closing connection is dropped, with any frames that it has yet to send.

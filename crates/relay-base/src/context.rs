@@ -62,6 +62,8 @@ pub struct Context {
     pub health: Health,
     /// It gets too little processor time for live work. It only keeps its copy and its vote, in few and large steps.
     pub is_starved: bool,
+    /// The age of the oldest frame that has reached this machine and is still unread. That time is nobody's silence.
+    pub unread_for: Duration,
     pub scheduler: Scheduler,
     pub rng: Rng,
     pub peers: Peers,
@@ -105,11 +107,16 @@ impl Context {
     /// How much longer than usual it takes this node to send a question and get to its answer. A slow node that
     /// asked again any sooner would only add to its work.
     pub fn own_lag(&self) -> Duration {
-        4 * self.health.wait()
+        self.unread_for.max(4 * self.health.wait())
     }
 
     pub fn now(&self) -> Time {
         self.clock.now
+    }
+
+    /// For how long a node has sent nothing, as far as this one has read.
+    pub fn silence_since(&self, heard_at: Time) -> Duration {
+        (self.now() - heard_at).saturating_sub(self.unread_for)
     }
 
     pub fn random(&mut self) -> u64 {

@@ -11,11 +11,8 @@ use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Shards, Ti
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
-    QUEUED_ROUND_TRIP, RETURN_SPREAD, SILENCE, STARVED_WAIT,
+    QUEUED_ROUND_TRIP, RETURN_SPREAD, SHORT_WAIT, SILENCE,
 };
-
-/// Of a processor, as in [`Health`]. With less, a node may itself be what makes heartbeats late.
-const AMPLE_SHARE: u8 = u8::MAX / 4;
 
 #[derive(Default)]
 pub struct Peers {
@@ -90,12 +87,17 @@ impl Peer {
 
     /// It has asked for no batches because its work waits.
     pub fn is_slow(&self) -> bool {
-        self.is_up && self.is_behind && self.health.wait() >= STARVED_WAIT
+        self.is_up && self.is_behind && self.health.wait() >= SHORT_WAIT
     }
 
     /// How far behind it seems to be in handling what it is sent.
     pub fn lag(&self, now: Time) -> Duration {
         self.lateness(now).max(if self.is_busy() { PAUSE } else { Duration::ZERO })
+    }
+
+    /// Answers that are known to come late are waited for, and the peer does the same for this node's.
+    fn patience(&self, now: Time) -> Duration {
+        SILENCE + self.lateness(now)
     }
 
     fn lateness(&self, now: Time) -> Duration {
@@ -206,8 +208,7 @@ impl Peers {
 
     /// Whether enough other relays are ready to save edits among themselves.
     pub fn can_do_without_this_node(&self) -> bool {
-        let is_ready = |relay: &RelayId| self.all_answering(*relay, |peer| peer.health.is_ready());
-        RelayId::ALL.into_iter().filter(is_ready).count() >= SAVED_RELAYS
+        self.strain_of_two().is_some()
     }
 
     /// Whether at least half of the relays that answer are ready, and their work hardly waits.
@@ -215,7 +216,12 @@ impl Peers {
         let count = |is_so: fn(&Peer) -> bool| {
             RelayId::ALL.into_iter().filter(|relay| self.all_answering(*relay, is_so)).count()
         };
-        2 * count(|peer| peer.health.is_ready() && peer.health.wait() < STARVED_WAIT) >= count(|_| true)
+        2 * count(|peer| peer.health.is_ready() && peer.health.wait() < SHORT_WAIT) >= count(|_| true)
+    }
+
+    /// The most strain at the two ready relays that have the least, if two are ready.
+    pub fn strain_of_two(&self) -> Option<Duration> {
+        self.least_first(Health::strain, |peer| peer.health.is_ready()).get(SAVED_RELAYS - 1).copied()
     }
 
     /// Those of these nodes that answer and are not behind, with their round trips. Others that answer make up the
@@ -253,24 +259,11 @@ impl Peers {
         !slow.is_empty() && up.len() - slow.len() < MAJORITY - 1
     }
 
-    /// The share of a processor that two relays have at least, which can save edits among themselves.
-    pub fn share_of_two(&self) -> u8 {
-        let mut shares = RelayId::ALL.map(|relay| {
-            let nodes = self.iter().filter(|(node, _)| node.relay == relay).map(|(_, peer)| peer);
-            nodes.map(|peer| if peer.is_up && peer.health.can_store { peer.health.share } else { 0 }).min()
-        });
-        shares.sort_unstable();
-        shares[RELAYS - SAVED_RELAYS].unwrap_or(0)
-    }
-
-    /// The longest wait that two relays report, so that no single one can slow the others' edits.
+    /// The wait at the two promptest relays, which are all that a majority needs. It is at most what two report, so that
+    /// no single one can slow the others' edits.
     pub fn shared_wait(&self) -> Duration {
-        let mut waits = [Duration::ZERO; RELAYS];
-        for (node, peer) in self.iter().filter(|(_, peer)| peer.is_up) {
-            waits[node.relay.index()] = waits[node.relay.index()].max(peer.health.wait());
-        }
-        waits.sort_unstable();
-        waits[RELAYS - 2]
+        let waits = self.least_first(Health::wait, |_| true);
+        waits.len().checked_sub(2).map_or(Duration::ZERO, |most| waits[most.min(MAJORITY - 2)])
     }
 
     /// The longest that any origin's batches queue on their way here.
@@ -289,7 +282,7 @@ impl Peers {
     /// A message has come from the node. Returns whether it is a peer.
     pub fn note_heard(&mut self, from: NodeId, now: Time) -> bool {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
-        if peer.heard_at.replace(now).is_none_or(|at| now - at > SILENCE) {
+        if peer.heard_at.replace(now).is_none_or(|at| now - at > peer.patience(now)) {
             peer.returned_at = Some(now);
             let shards = peer.shards.clone();
             if self.heard_relays(&shards, now).iter().filter(|relay| *relay != from.relay).count()
@@ -309,7 +302,9 @@ impl Peers {
         let is_heard = |relay: &RelayId| {
             let owners =
                 self.iter().filter(|(node, peer)| node.relay == *relay && peer.shards.overlaps(shards));
-            owners.map(|(_, peer)| peer.heard_at).min().flatten().is_some_and(|at| now - at <= SILENCE)
+            let heard =
+                owners.map(|(_, peer)| peer.heard_at.is_some_and(|at| now - at <= peer.patience(now)));
+            heard.min() == Some(true)
         };
         RelayId::ALL.into_iter().filter(is_heard).collect()
     }
@@ -359,7 +354,7 @@ impl Peers {
         if lateness >= peer.lateness(now) {
             peer.lateness = (lateness, now);
         }
-        let has_time = |health: Health| health.wait() < Health::LONG_WAIT && health.share >= AMPLE_SHARE;
+        let has_time = |health: Health| health.wait().max(health.strain()) < Health::LONG_WAIT;
         let is_queued = peer.is_up && took > QUEUED_ROUND_TRIP && has_time(own) && has_time(health);
         peer.queued_since = is_queued.then(|| peer.queued_since.unwrap_or(now));
         (peer.health, peer.is_behind, peer.release) = (health, !takes_batches, Some(pong.release));
@@ -389,9 +384,24 @@ impl Peers {
             .values_mut()
             .for_each(|keeper| keeper.is_up &= now - keeper.answered_at <= SILENCE + own_lag);
         let silent = self.peers.values_mut().filter(|peer| {
-            peer.is_up && (peer.stopped_at.is_some() || now - peer.answered_at > SILENCE + own_lag)
+            peer.is_up && (peer.stopped_at.is_some() || now - peer.answered_at > peer.patience(now) + own_lag)
         });
         silent.map(|peer| peer.is_up = false).count() > 0
+    }
+
+    /// The worst figure of each relay whose answering nodes are all so.
+    fn least_first(
+        &self,
+        of: fn(&Health) -> Duration,
+        is_so: fn(&Peer) -> bool,
+    ) -> SmallVec<[Duration; RELAYS]> {
+        let worst = |relay| {
+            let answering = self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
+            answering.map(|(_, peer)| of(&peer.health)).max().filter(|_| self.all_answering(relay, is_so))
+        };
+        let mut figures: SmallVec<_> = RelayId::ALL.into_iter().filter_map(worst).collect();
+        figures.sort_unstable();
+        figures
     }
 
     /// False if none of the relay's nodes answers.

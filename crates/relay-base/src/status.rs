@@ -54,6 +54,10 @@ pub struct Status {
     /// Of a later release, and skipped or handed back.
     #[serde(default)]
     pub unknown_messages: u64,
+    /// How long live work has lately waited, from its arrival at the machine until its answer left.
+    pub wait: Duration,
+    /// It is slow beside its peers, and sends devices to them.
+    pub is_slow: bool,
     /// From peers, and too late for their batches to be taken.
     pub late_frames: u64,
     /// From sending a device's records to the peers until two relays had signed for them.

@@ -15,8 +15,14 @@ pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
 /// It is sealed however long that waits.
 pub const OVERLOADED_SPACING: Duration = Duration::from_millis(500);
-/// Work keeps waiting this long at a node with far less processor time than others: it is starved.
-pub const STARVED_WAIT: Duration = Duration::from_millis(50);
+/// A node's work waits this long: it has no room for another's devices.
+pub const SHORT_WAIT: Duration = Duration::from_millis(50);
+/// It keeps waiting this long, which is about what the way round by another relay costs: the node sends devices there.
+pub const SLOW_WAIT: Duration = Duration::from_millis(100);
+/// It still does, this long after the last device was sent away: the node is starved.
+pub const STARVED_AFTER: Duration = Duration::from_secs(1);
+/// A starved node tries live work again, since its machine may do by now.
+pub const STARVED_FOR: Duration = Duration::from_secs(30);
 /// A starved node takes its next beat, or is sent a batch that needs it. Meanwhile it leaves its machine to others.
 pub const STARVED_BEAT: Duration = Duration::from_millis(80);
 /// A turn begins this late: the quantum shrinks, so that a slow processor still answers heartbeats promptly.

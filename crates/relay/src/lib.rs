@@ -5,13 +5,16 @@
 //! [`Output`]. It takes the next turn when something arrives or at [`Node::deadline`].
 
 mod admissions;
+mod door;
 mod intake;
 mod job;
 mod node;
 mod owner;
+mod pressure;
 
+pub use door::Door;
 pub use job::{Job, JobDone, Pool};
-pub use node::{Node, Output};
+pub use node::{Lag, Node, Output};
 pub use owner::bucket::{BucketDone, BucketJob, BucketSettings, objects};
 pub use tessellate_epochs as epochs;
 use tessellate_gateway as gateway;

@@ -36,12 +36,26 @@ pub struct Node<S> {
     /// Of [`Lane::Live`] and [`Lane::Bulk`].
     live: Intake,
     bulk: Intake,
+    /// Of the other lanes, which wait only when the driver has no time left for them.
+    put_off: Intake,
+    lag: Lag,
     /// Taken out of the frames of `live`, so that no batch waits behind them.
     questions: VecDeque<(NodeId, PeerMessage)>,
     /// When the core last wanted its next turn.
     due: Time,
     next_tick: Time,
     next_sweep: Time,
+}
+
+/// The waits that only the driver can see.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Lag {
+    /// Of the oldest packet that was read in this turn, when the turn began.
+    pub oldest: Duration,
+    /// The same of the oldest packet from a node that is left in its socket.
+    pub unread: Duration,
+    /// From the start of the last turn until its answers had left.
+    pub last_turn: Duration,
 }
 
 #[derive(Debug)]
@@ -79,6 +93,7 @@ impl<S: Store> Node<S> {
             started: clock.now,
             health: Health::default(),
             is_starved: false,
+            unread_for: Duration::ZERO,
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),
@@ -100,6 +115,8 @@ impl<S: Store> Node<S> {
             beats: Beats::default(),
             live: Intake::default(),
             bulk: Intake::default(),
+            put_off: Intake::default(),
+            lag: Lag::default(),
             questions: VecDeque::new(),
             due: clock.now,
             next_tick: clock.now,
@@ -143,29 +160,58 @@ impl<S: Store> Node<S> {
         self.gateway.handle_closed(&mut self.owner.shared.cx, session);
     }
 
-    /// The driver has authenticated `from.relay`. It should pass on all that it can read: what there is no time for
-    /// waits here, where its age shows.
+    /// The driver has authenticated `from.relay`. It should pass on all that it can read, so that no heartbeat waits in
+    /// the socket or is dropped there.
     pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
+        self.take_peer_frame(from, lane, frame, self.put_off.is_empty());
+    }
+
+    /// The same once the turn has gone on for too long. Only heartbeats are handled, and overtake the rest.
+    pub fn put_off_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
+        self.take_peer_frame(from, lane, frame, false);
+    }
+
+    /// Handles one frame that was put off, and returns whether there was one. Call it before reading more.
+    pub fn handle_put_off_frame(&mut self) -> bool {
+        let Some((waiting, _)) = self.put_off.pop(self.owner.shared.cx.now()) else { return false };
+        self.handle_unqueued(waiting.from, &waiting.frame);
+        true
+    }
+
+    fn take_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8], has_time: bool) {
         let cx = &mut self.owner.shared.cx;
         // A node that this relay's map has dropped may still have shards to hand over.
         if from == cx.id || from.relay != cx.id.relay && cx.federation.node(from).is_none() {
             return;
         }
         self.gateway.note_heard(cx, from);
+        let now = cx.now();
         match lane {
-            Lane::Bulk => self.bulk.push(cx.now(), from, frame),
-            Lane::Live if !self.live.is_empty() || !cx.scheduler.has_credit(Class::Copies) => {
-                self.live.push(cx.now(), from, frame)
-            }
-            Lane::Live => {
+            Lane::Bulk => self.bulk.push(now, from, frame),
+            Lane::Live if has_time && self.live.is_empty() && cx.scheduler.has_credit(Class::Copies) => {
                 let cost = self.handle_peer_messages(from, frame, true);
                 self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
             }
-            Lane::Control | Lane::Sessions => {
-                let cost = self.handle_peer_messages(from, frame, true);
-                self.owner.shared.cx.scheduler.charge_unqueued(cost);
+            Lane::Live => self.live.push(now, from, frame),
+            Lane::Control | Lane::Sessions if has_time => self.handle_unqueued(from, frame),
+            Lane::Sessions => self.put_off.push(now, from, frame),
+            Lane::Control => {
+                let mut unread = frame;
+                while let Ok((message, rest)) = codec::decode_first::<PeerMessage>(unread) {
+                    let bytes = &unread[..unread.len() - rest.len()];
+                    unread = rest;
+                    match message.is_heartbeat() {
+                        true => self.handle_unqueued(from, bytes),
+                        false => self.put_off.push(now, from, bytes),
+                    }
+                }
             }
         }
+    }
+
+    fn handle_unqueued(&mut self, from: NodeId, frame: &[u8]) {
+        let cost = self.handle_peer_messages(from, frame, true);
+        self.owner.shared.cx.scheduler.charge_unqueued(cost);
     }
 
     /// The node has said that it is stopping. It counts as silent from now, and not only after a timeout.
@@ -280,9 +326,9 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_overflowing(is_overflowing);
     }
 
-    /// How much the main thread has lately got of the processor time that it asked for, from 0 to 1.
-    pub fn set_processor_share(&mut self, share: f32) {
-        self.owner.vitals.share = (share * f32::from(u8::MAX)).ceil().max(1.0) as u8;
+    /// Call it in each turn, after the reading.
+    pub fn set_lag(&mut self, lag: Lag) {
+        self.lag = lag;
     }
 
     /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
@@ -346,8 +392,11 @@ impl<S: Store> Node<S> {
     pub fn end_turn(&mut self) {
         let now = self.owner.shared.cx.now();
         self.owner.shared.cx.scheduler.begin_turn(now - self.due);
-        let queued = self.live.wait(now);
-        self.owner.vitals.note_turn(queued.max(now - self.due));
+        let (queued, Lag { oldest, unread, last_turn }) = (self.live.wait(now), self.lag);
+        let put_off = self.put_off.wait(now);
+        self.owner.shared.cx.unread_for = unread + put_off;
+        let age = oldest.max(queued).max(unread + put_off).max(now - self.due);
+        self.owner.vitals.pressure.note_turn(now, age, last_turn);
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
@@ -357,9 +406,10 @@ impl<S: Store> Node<S> {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.take_batched_count());
+            self.weigh_pressure(now);
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
-            self.gateway.tick(&mut self.owner.shared.cx);
+            self.gateway.tick(&mut self.owner.shared.cx, self.owner.vitals.pressure.sent_away());
         }
         self.gateway.restart_unlinked(&mut self.owner.shared.cx);
         self.gateway.standbys.pulse(&mut self.owner.shared.cx, &mut self.gateway.sessions);
@@ -406,8 +456,8 @@ impl<S: Store> Node<S> {
     pub fn deadline(&self) -> Time {
         let beat = self.beats.deadline(self.work(), self.spacing());
         let now = self.owner.shared.cx.now();
-        let backlog =
-            (!self.live.is_empty() || !self.bulk.is_empty() || !self.questions.is_empty()).then_some(now);
+        let has_frames = [&self.live, &self.bulk, &self.put_off].iter().any(|intake| !intake.is_empty());
+        let backlog = (has_frames || !self.questions.is_empty()).then_some(now);
         let others = [
             beat,
             backlog,
@@ -423,9 +473,9 @@ impl<S: Store> Node<S> {
         self.beats.next
     }
 
-    /// The driver should then turn most new devices away before their handshakes.
-    pub fn is_starved(&self) -> bool {
-        self.owner.shared.cx.is_starved
+    /// For the driver's [`crate::Door`].
+    pub fn strain(&self) -> Duration {
+        self.owner.vitals.pressure.strain()
     }
 
     pub fn status(&self) -> Status {
@@ -454,6 +504,13 @@ impl<S: Store> Node<S> {
 
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.owner.shared.store
+    }
+
+    fn weigh_pressure(&mut self, now: Time) {
+        // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay.
+        let others = self.owner.shared.cx.peers.strain_of_two().filter(|_| !self.gateway.has_refugees());
+        let requests_wait = self.gateway.wait(now).max(self.owner.wait(now));
+        self.owner.vitals.pressure.tick(now, requests_wait, others);
     }
 
     /// Handles the frames that have waited, as far as their shares of the turn go.

@@ -126,6 +126,16 @@ pub enum PeerMessage {
     Unknown(Bytes),
 }
 
+impl PeerMessage {
+    /// It only shows that its sender is alive, and how it is.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(
+            self,
+            PeerMessage::Ping { .. } | PeerMessage::Pong(_) | PeerMessage::Watch | PeerMessage::Pulse
+        )
+    }
+}
+
 framed!(PeerMessage);
 
 /// Shards that a node keeps for their new owner.
@@ -205,15 +215,16 @@ pub struct Health {
     pub is_caught_up: bool,
     /// Its disk takes records, and it has fetched any that the disk turned away.
     pub can_store: bool,
-    /// How much it gets of the processor time that it asks for, out of 255.
-    pub share: u8,
+    /// For more devices: 255 less its [`Health::strain`] in ms, or zero while it sends some away. Release 0.7 gives its
+    /// share of a processor, which reads much the same.
+    pub room: u8,
     /// Most of its trunks to peers are full.
     pub is_congested: bool,
 }
 
 impl Default for Health {
     fn default() -> Health {
-        Health { wait_ms: 0, is_caught_up: true, can_store: true, share: u8::MAX, is_congested: false }
+        Health { wait_ms: 0, is_caught_up: true, can_store: true, room: u8::MAX, is_congested: false }
     }
 }
 
@@ -226,7 +237,13 @@ impl Health {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.is_caught_up && self.can_store && !self.is_congested && self.wait() < Health::LONG_WAIT
+        let is_prompt = self.wait() < Health::LONG_WAIT && self.room > 0;
+        self.is_caught_up && self.can_store && !self.is_congested && is_prompt
+    }
+
+    /// The wait of its live work, or a part of its requests' wait if that is more.
+    pub fn strain(&self) -> Duration {
+        Duration::from_millis((u8::MAX - self.room).into())
     }
 }
 

@@ -3,32 +3,28 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use socket2::SockRef;
+use tessellate_wire::turning_away;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use super::entrance::Entrance;
 use super::proxies::Proxies;
 use super::{handshake, tls};
 use crate::mailbox::{Input, Mailbox};
-use crate::timers::{ACCEPT_RETRY, HANDSHAKE_TIMEOUT};
+use crate::timers::{ACCEPT_RETRY, FAREWELL, HANDSHAKE_TIMEOUT};
 
 const BACKLOG: u32 = 8_192;
-/// Most wait for their device. A crowd that waited in the backlog would hear nothing, and dial other relays too.
+/// Most wait for their device. This bounds their memory.
 const HANDSHAKES_AT_ONCE: usize = 16_384;
 /// Descriptors that devices cannot take, since the store needs them.
 const RESERVED_DESCRIPTORS: u64 = 512;
-
-/// A device that is hung up on dials another relay at once. One that reaches no other soon gets in.
-const STARVED_TAKES_ONE_IN: u8 = 4;
-
-/// As the core says of itself.
-pub static IS_STARVED: AtomicBool = AtomicBool::new(false);
 
 /// A connection that has finished its handshakes.
 pub struct Accepted {
@@ -62,25 +58,25 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Hangs up on devices until `opens_at`.
 pub async fn serve(
     listener: TcpListener,
-    opens_at: Instant,
+    entrance: Arc<Entrance>,
     tls: Option<Tls>,
     proxies: Arc<Proxies>,
     descriptors: Arc<Semaphore>,
     mailbox: Mailbox,
 ) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
-    let mut callers = 0;
-    while let (Ok(descriptor), Ok(turn)) =
-        (descriptors.clone().acquire_owned().await, handshakes.clone().acquire_owned().await)
-    {
+    while let Ok(descriptor) = descriptors.clone().acquire_owned().await {
         let socket = accept(&listener).await;
-        callers = (callers + 1) % STARVED_TAKES_ONE_IN;
-        if callers > 0 && IS_STARVED.load(Ordering::Relaxed) || Instant::now() < opens_at {
-            continue;
-        }
+        let turn = entrance.knock().and_then(|()| handshakes.clone().try_acquire_owned().or(Err(FAREWELL)));
+        let turn = match turn {
+            Ok(turn) => turn,
+            Err(retry) => {
+                tokio::spawn(tokio::time::timeout(FAREWELL, turn_away(socket, retry, descriptor)));
+                continue;
+            }
+        };
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
         let proxies = proxies.clone();
         tokio::spawn(async move {
@@ -103,6 +99,16 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
         }
         tokio::time::sleep(ACCEPT_RETRY).await;
     }
+}
+
+async fn turn_away(
+    mut socket: TcpStream,
+    retry: Duration,
+    _descriptor: OwnedSemaphorePermit,
+) -> io::Result<u64> {
+    socket.write_all(turning_away::answer(retry).as_bytes()).await?;
+    socket.shutdown().await?;
+    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
 }
 
 async fn set_up(

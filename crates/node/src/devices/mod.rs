@@ -7,6 +7,7 @@ mod bank;
 mod chasing;
 mod connection;
 mod desk;
+pub mod entrance;
 mod handshake;
 mod helpers;
 pub mod listener;
@@ -69,7 +70,8 @@ pub struct Devices {
     open: usize,
     /// Those whose reads have been ordered in this turn.
     reading: Vec<SessionId>,
-    unread: IndexMap<SessionId, Readiness, foldhash::fast::RandomState>,
+    /// With since when.
+    unread: IndexMap<SessionId, (Instant, Readiness), foldhash::fast::RandomState>,
     closing: VecDeque<(Instant, SessionId)>,
     chased: VecDeque<(Instant, SessionId, WriteNumber)>,
 }
@@ -113,17 +115,21 @@ impl Devices {
         self.order(session, Order::Insert(connection));
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event, now: Instant) {
         let session = SessionId(event.token().0 as u64);
         let has_hung_up = event.is_read_closed() || event.is_error();
         if event.is_readable() || has_hung_up {
             // Nearly every event says that there is room, which is not worth an order of its own.
-            let readiness = self.unread.entry(session).or_default();
+            let (_, readiness) = self.unread.entry(session).or_insert((now, Readiness::default()));
             readiness.has_hung_up |= has_hung_up;
             readiness.has_room |= event.is_writable();
         } else if event.is_writable() {
             self.order(session, Order::Resume);
         }
+    }
+
+    pub fn unread_since(&self) -> Option<Instant> {
+        self.unread.first().map(|(_, (since, _))| *since)
     }
 
     /// Orders one read from each connection that has something. Any helpers begin at once.
@@ -132,7 +138,7 @@ impl Devices {
             self.order(session, Order::Remove);
         }
         let mut unread = std::mem::take(&mut self.unread);
-        for (session, readiness) in unread.drain(..unread.len().min(READS_PER_TURN)) {
+        for (session, (_, readiness)) in unread.drain(..unread.len().min(READS_PER_TURN)) {
             self.reading.push(session);
             self.order(session, Order::Read(readiness));
         }
@@ -229,7 +235,7 @@ impl Devices {
                 Notice::Frame(bytes) => {
                     core.handle_device_frame(session, rest.split_off(..bytes).expect("the bank counted them"))
                 }
-                Notice::Unread => _ = self.unread.entry(session).or_default(),
+                Notice::Unread => _ = self.unread.entry(session).or_insert((now, Readiness::default())),
                 Notice::Written(bytes) => core.handle_device_written(session, bytes),
                 Notice::Lossy(write) => self.chased.push_back((now + CHASE_AFTER, session, write)),
                 Notice::Closing => {

@@ -518,6 +518,8 @@ impl<S: Store> Owner<S> {
             has_records_in_reach: Some(self.has_records_in_reach()),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
+            wait: self.vitals.pressure.wait(),
+            is_slow: self.vitals.pressure.sent_away() > 0.0,
             kept_shards: self.kept_shards(),
             shards_to_move: self.shared.cx.federation.operator(self.shared.cx.id.relay).plan.shards().len(),
             cached_topics: self.shared.logs.len(),
@@ -550,7 +552,6 @@ impl<S: Store> Owner<S> {
             is_disk_stuck: self.is_disk_stuck(),
             is_needed: !peers.can_do_without_this_node(),
             others_have_time: peers.have_time(),
-            others_share: peers.share_of_two(),
             hears_majority: peers.reachable(self.shared.cx.id.relay, now - self.shared.cx.started).len()
                 >= MAJORITY,
             pulled_until: self.follower.pulled_until(peers, now),
@@ -564,7 +565,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn report_health(&mut self) {
-        self.shared.cx.is_starved = self.vitals.is_starved();
+        self.shared.cx.is_starved = self.vitals.pressure.is_starved();
         self.shared.cx.health = self.vitals.health(!self.reserve.is_reached() && !self.is_disk_stuck());
         self.shared.cx.health.is_caught_up &= !self.reserve.has_left_gaps();
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();

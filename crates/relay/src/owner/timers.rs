@@ -62,8 +62,6 @@ pub const PAGE_TIME: Duration = Duration::from_millis(500);
 pub const PROMPT: Duration = Duration::from_millis(400);
 /// A returning node that has not fetched everything makes do with the boards in use.
 pub const SHORT_RETURN: Duration = Duration::from_secs(2);
-/// A starved node tries live work again, since its share may do by now.
-pub const STARVED_FOR: Duration = Duration::from_secs(30);
 /// A node that takes no batches lacks records of this age: it is not level. A routine listing may be an era old.
 pub const LEVEL_WITHIN: Duration = ERA.saturating_mul(3);
 /// Nothing waits any longer for a repair to end, since a lying peer could make it last for ever.

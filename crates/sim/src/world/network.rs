@@ -272,11 +272,6 @@ impl Message {
     }
 
     fn is_heartbeat(&self) -> bool {
-        matches!(
-            self,
-            Message::Peer(
-                PeerMessage::Ping { .. } | PeerMessage::Pong { .. } | PeerMessage::Watch | PeerMessage::Pulse
-            )
-        )
+        matches!(self, Message::Peer(message) if message.is_heartbeat())
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
+use tessellate_relay::{Boot, Door, Node, NodeConfig, Output, Status};
 use tessellate_storage::{SimDisk, SimStore, Store};
 use tessellate_wire::{Charter, NodeId, Rng, Shards, Time};
 
@@ -31,6 +31,7 @@ pub struct Machine {
     pub charter: Arc<Charter>,
     pub sync_time: Duration,
     pub processor: Processor,
+    pub door: Door,
     is_log_busy: bool,
 }
 
@@ -48,6 +49,7 @@ impl Machine {
             proven: 0,
             sync_time: Duration::ZERO,
             processor: Processor::default(),
+            door: Door::default(),
             is_log_busy: false,
         }
     }
@@ -102,6 +104,7 @@ impl World {
         let has_gained = machine.had_all_along.as_ref().is_some_and(|old| old.len() < shards);
         let doubt = if has_gained { Boot::Lost } else { boot };
         machine.is_log_busy = false;
+        machine.processor.socket.clear();
         self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
         self.checks.see_start(node, doubt, store.contents());
         let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
@@ -125,11 +128,11 @@ impl World {
 
     /// Returns the core's deadline, unless the turn takes time.
     pub(super) fn node_turn(&mut self, node: NodeId) -> Option<Time> {
-        let clock = self.clock(node.into());
+        let (clock, now) = (self.clock(node.into()), self.now);
         let machine = self.machine(node);
         let (before_ns, core) = (signatures_ns(), machine.core.as_mut()?);
         core.set_clock(clock);
-        core.set_processor_share(machine.processor.share.unwrap_or(1.0) as f32);
+        machine.processor.read_socket(core, now);
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         let step = core.poll_charter();
@@ -158,7 +161,9 @@ impl World {
                 }
             }
         }
-        self.machine(node).core.as_ref().map(|core| core.deadline())
+        let machine = self.machine(node);
+        let deadline = machine.core.as_ref()?.deadline();
+        Some(if machine.processor.socket.is_empty() { deadline } else { Time(0) })
     }
 
     pub(super) fn step_log(&mut self, node: NodeId) {

@@ -3,12 +3,16 @@
 //! The prices are roughly those of a real node. They are the simulator's own, so a scheduler that misjudges a cost
 //! suffers for it here too.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessellate_relay::Output;
-use tessellate_wire::NodeId;
+use bytes::Bytes;
+use tessellate_relay::{Lag, Output};
 use tessellate_wire::crypto::usage;
+use tessellate_wire::peer::Lane;
+use tessellate_wire::{NodeId, Time};
 
+use super::nodes::Core;
 use super::{Place, Step, World};
 
 const TURN_NS: u64 = 10_000;
@@ -20,6 +24,12 @@ const SIGNING_NS: u64 = 12_000;
 const CHECKING_NS: u64 = 40_000;
 pub(super) const STORE_CALL_NS: u64 = 3_000;
 pub(super) const BYTE_NS: u64 = 3;
+/// TLS and WebSocket, on a thread that shares the processor too.
+pub(super) const HANDSHAKE_NS: u64 = 200_000;
+pub(super) const TURNING_AWAY_NS: u64 = 20_000;
+/// As in a real node's turn.
+const LONGEST_HANDLING: Duration = Duration::from_millis(60);
+const LONGEST_READING: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub struct Processor {
@@ -29,11 +39,42 @@ pub struct Processor {
     owed_ns: u64,
     /// What the turn that is under way will send, and the steps that came due meanwhile.
     turn: Option<(Vec<Output>, Vec<Step>)>,
+    last_turn: Duration,
+    /// When the first of those steps came.
+    waiting_since: Option<Time>,
+    /// Peers' frames, with when each came.
+    pub(super) socket: VecDeque<(Time, NodeId, Lane, Bytes)>,
 }
 
 impl Processor {
     pub(super) fn charge(&mut self, cost_ns: u64) {
         self.owed_ns += cost_ns;
+    }
+
+    /// Reads for as long as a real node would, and tells the core what waited.
+    pub(super) fn read_socket(&mut self, core: &mut Core, now: Time) {
+        let (share, owed_ns) = (self.share.unwrap_or(f64::INFINITY), &mut self.owed_ns);
+        let began_ns = *owed_ns + signatures_ns() + core.store_mut().spent_ns.get();
+        let mut spend = |core: &mut Core, cost_ns| {
+            *owed_ns += cost_ns;
+            let spent_ns = *owed_ns + signatures_ns() + core.store_mut().spent_ns.get() - began_ns;
+            Duration::from_nanos(spent_ns).div_f64(share)
+        };
+        let first_arrival = |socket: &VecDeque<(Time, _, _, _)>| socket.front().map(|(at, ..)| *at);
+        let arrivals = [first_arrival(&self.socket), self.waiting_since.take()];
+        let oldest = now - arrivals.into_iter().flatten().min().unwrap_or(now);
+        while core.handle_put_off_frame() && spend(core, INPUT_NS) < LONGEST_HANDLING {}
+        let reads_until = spend(core, 0) + LONGEST_READING;
+        while spend(core, 0) < reads_until
+            && let Some((_, from, lane, frame)) = self.socket.pop_front()
+        {
+            match spend(core, INPUT_NS + BYTE_NS * frame.len() as u64) < LONGEST_HANDLING {
+                true => core.handle_peer_frame(from, lane, &frame),
+                false => core.put_off_peer_frame(from, lane, &frame),
+            }
+        }
+        let unread = now - first_arrival(&self.socket).unwrap_or(now);
+        core.set_lag(Lag { oldest, unread, last_turn: std::mem::take(&mut self.last_turn) });
     }
 }
 
@@ -66,18 +107,28 @@ impl World {
             Output::Close { .. } | Output::Job(_) | Output::Bucket(_) => OUTPUT_NS,
         });
         let length = Duration::from_nanos(cost_ns + sending_ns.sum::<u64>()).div_f64(share);
-        machine.processor.turn = Some((outputs, Vec::new()));
+        (machine.processor.turn, machine.processor.last_turn) = (Some((outputs, Vec::new())), length);
         let life = machine.host.life;
         self.schedule(self.now + length, Step::TurnEnds { node, life });
         None
     }
 
-    /// Gives the step back unless it must wait for the node's turn to end.
+    /// Gives the step back unless it must wait in the node's socket, or for its turn to end.
     pub(super) fn unless_busy(&mut self, place: Place, step: Step) -> Option<Step> {
-        let Place::Node(node) = place else { return Some(step) };
-        match &mut self.machine(node).processor.turn {
-            Some((_, waiting)) if !matches!(step, Step::TurnEnds { .. }) => waiting.push(step),
-            _ => return Some(step),
+        let (Place::Node(node), now) = (place, self.now) else { return Some(step) };
+        let machine = self.machine(node);
+        let Processor { share, turn, waiting_since, socket, .. } = &mut machine.processor;
+        let has_queue = machine.core.is_some() && (share.is_some() || !socket.is_empty());
+        match (turn, step) {
+            (_, Step::PeerFrame { from, lane, frame, .. }) if has_queue => {
+                socket.push_back((now, from, lane, frame));
+                self.wake(place, Duration::ZERO);
+            }
+            (Some((_, waiting)), step) if !matches!(step, Step::TurnEnds { .. }) => {
+                waiting_since.get_or_insert(now);
+                waiting.push(step)
+            }
+            (_, step) => return Some(step),
         }
         None
     }

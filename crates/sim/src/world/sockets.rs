@@ -11,6 +11,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::Assembler;
 use tessellate_wire::{NodeId, Time};
 
+use super::processor::{HANDSHAKE_NS, TURNING_AWAY_NS};
 use super::{Dev, Place, Step, World, ms};
 use crate::{Interceptor, Longhand};
 
@@ -161,6 +162,10 @@ impl World {
                 if let Some(connection) = connection {
                     self.feed_device(device, |core| core.handle_progress(connection));
                 }
+                if let Err(retry) = self.knock(node) {
+                    self.note(format_args!("{:?} turns {device:?} away for {retry:?}", Place::from(node)));
+                    return self.push(index, Direction::Down, Segment::Close, Duration::ZERO);
+                }
                 self.carry_on_line(index, Direction::Down, HANDSHAKE_BYTES);
                 let mut session = None;
                 self.feed_node(node, |core| session = Some(core.handle_device_connected()));
@@ -176,6 +181,13 @@ impl World {
             (Segment::Close, None) => {}
             _ => self.push(index, Direction::Down, Segment::Close, Duration::ZERO),
         }
+    }
+
+    fn knock(&mut self, node: NodeId) -> Result<(), Duration> {
+        let (now, machine) = (self.now, self.machine(node));
+        let verdict = machine.door.knock(now, machine.core.as_ref().expect("it is running").strain());
+        machine.processor.charge(if verdict.is_ok() { HANDSHAKE_NS } else { TURNING_AWAY_NS });
+        verdict
     }
 
     fn arrive_at_device(&mut self, index: usize, segment: Segment) {

@@ -108,10 +108,11 @@ fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
 }
 
 #[test]
-fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
+fn origins_send_fewer_batches_while_three_relays_are_behind_and_for_no_longer() {
     let mut world = World::new(4);
     let ([ann], group) = team(&mut world);
-    let [peer, other, healthy] = [1, 2, 3].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let [peer, other, healthy, third] =
+        [1, 2, 3, 4].map(|seat| world.federation().owner(relay(seat), group.shard()));
     let batches = meter(&mut world, move |packet| {
         usize::from(
             matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == healthy.into(),
@@ -128,18 +129,19 @@ fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     };
     batches_in_a_second(&mut world, &[peer]);
     assert!(batches_in_a_second(&mut world, &[peer]) > 150, "one relay may be lying");
-    (0..4).for_each(|_| _ = batches_in_a_second(&mut world, &[peer, other]));
+    assert!((0..6).all(|_| batches_in_a_second(&mut world, &[other]) > 150), "a majority can do without two");
+    (0..4).for_each(|_| _ = batches_in_a_second(&mut world, &[third]));
     // Starved peers catch up now and then, and report no wait for a few seconds.
-    let mut seconds: Vec<_> = (0..20).map(|_| batches_in_a_second(&mut world, &[peer, other])).collect();
+    let mut seconds: Vec<_> = (0..20).map(|_| batches_in_a_second(&mut world, &[])).collect();
     seconds.sort();
     assert!(seconds[10] < 40 && seconds.iter().sum::<usize>() < 20 * 50, "{seconds:?}");
-    [peer, other].into_iter().for_each(|node| world.stop_starving(node));
+    [peer, other, third].into_iter().for_each(|node| world.stop_starving(node));
     world.run_for(Duration::from_secs(15));
     assert!(batches_in_a_second(&mut world, &[]) > 150);
 }
 
 #[test]
-fn origins_heed_two_relays_that_report_a_wait_within_a_second() {
+fn origins_heed_three_relays_that_report_a_wait_within_a_second() {
     let mut world = World::new(4);
     let ([ann], group) = team(&mut world);
     let batches_in_the_second_second = |world: &mut World, waiting: &'static [usize]| {
@@ -164,7 +166,8 @@ fn origins_heed_two_relays_that_report_a_wait_within_a_second() {
         batches.get()
     };
     assert!(batches_in_the_second_second(&mut world, &[1]) > 150, "one relay may be lying");
-    assert!(batches_in_the_second_second(&mut world, &[1, 2]) < 40);
+    assert!(batches_in_the_second_second(&mut world, &[1, 2]) > 150, "a majority can do without two");
+    assert!(batches_in_the_second_second(&mut world, &[1, 2, 3]) < 40);
 }
 
 /// It then has no batch that waits, and so cannot tell how much it fails to pass on.

@@ -241,6 +241,12 @@ fn state(report: &Report) -> String {
             "not ready: in touch with too few relays that vote".into()
         }
         ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
+        ([], false, true) if report.core.is_slow => {
+            format!(
+                "slow: work waits {} ms, so devices are sent to other relays",
+                report.core.wait.as_millis()
+            )
+        }
         ([], false, true) if does_bucket_fail => "ready, but its bucket fails".into(),
         ([], false, true) if report.core.bucket.as_ref().is_some_and(|bucket| bucket.keeps_versions) => {
             "ready, but its bucket keeps versions of erased attachments".into()

@@ -17,7 +17,7 @@ use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
 use crate::owner::timers::{LONGEST_REPAIR, POLL_EVERY, REPAIR_TIMEOUT};
 use crate::peers::{Peer, Peers};
-use crate::timers::STARVED_WAIT;
+use crate::timers::SHORT_WAIT;
 
 const MOST_DOUBLINGS: u32 = 2;
 const MOST_OPEN_QUESTIONS: usize = 8;
@@ -374,7 +374,7 @@ impl Follower {
             let is_last_page = self
                 .repairing_since
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
-            let may_refill = is_last_page || cx.health.wait() >= STARVED_WAIT;
+            let may_refill = is_last_page || cx.health.wait() >= SHORT_WAIT;
             let is_finishing = !is_dry
                 && source.listed_at > source.caught_up_at
                 && (backlog > MAX_BACKLOG / 4 || may_refill && now < source.listed_by + LONGEST_REPAIR);

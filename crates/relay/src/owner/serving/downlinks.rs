@@ -182,7 +182,8 @@ impl Downlinks {
         let resting = &self.resting;
         self.links.values_mut().for_each(|(gateway, end)| end.owes_frame |= !resting.contains(gateway));
         let patience = |gateway| GATEWAY_SILENCE + longest_rest * resting.contains(gateway).into();
-        let silent = self.links.values().filter(|(gateway, end)| now - end.heard_at > patience(gateway));
+        let silent =
+            self.links.values().filter(|(gateway, end)| cx.silence_since(end.heard_at) > patience(gateway));
         let gateways: Vec<NodeId> = silent.map(|(gateway, _)| *gateway).collect();
         gateways.into_iter().for_each(|gateway| self.end(gateway));
     }

@@ -5,6 +5,7 @@
 //! since the device asks again and soon changes relay. A request that waits here costs nothing, and leaves with its session.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tessellate_storage::Store;
 use tessellate_wire::device::{Request, ToDevice};
@@ -32,7 +33,7 @@ const LINES: [Class; 2] = [Class::Readers, Class::NewReaders];
 pub struct WaitingRoom {
     /// By session. Each is in one line, or awaits one group.
     queues: Map<u64, Queue>,
-    lines: [VecDeque<u64>; LINES.len()],
+    lines: [VecDeque<(Time, u64)>; LINES.len()],
     unbriefed: BTreeMap<GroupId, Vec<u64>>,
     /// When each began to wait, until its device is told.
     untold: VecDeque<(Time, u64)>,
@@ -69,6 +70,12 @@ impl WaitingRoom {
 }
 
 impl<S: Store> Owner<S> {
+    /// The longest that a session has now stood in line.
+    pub fn wait(&self, now: Time) -> Duration {
+        let firsts = self.waiting.lines.iter().filter_map(VecDeque::front);
+        firsts.min().map_or(Duration::ZERO, |(since, _)| now - *since)
+    }
+
     pub(super) fn admit(&mut self, caller: Caller, request: Request) {
         let (session, price) = (caller.session, price_of(&request));
         let is_first = || !self.waiting.queues.contains_key(&session);
@@ -84,7 +91,7 @@ impl<S: Store> Owner<S> {
                 self.shared.cx.scheduler.charge(LINES[line], price.max(unbriefed * ROUND_BYTES));
                 return self.serve(caller, request);
             }
-            self.waiting.lines[line].push_back(session);
+            self.waiting.lines[line].push_back((self.shared.cx.now(), session));
         }
         self.waiting.push(caller, request, self.shared.cx.now());
         if self.waiting.bytes > MAX_BYTES {
@@ -98,7 +105,7 @@ impl<S: Store> Owner<S> {
         }
         for (line, class) in LINES.into_iter().enumerate().rev() {
             while self.shared.cx.scheduler.has_credit(class)
-                && let Some(session) = self.waiting.lines[line].pop_front()
+                && let Some((_, session)) = self.waiting.lines[line].pop_front()
             {
                 self.serve_queue(session, class);
             }
@@ -133,7 +140,7 @@ impl<S: Store> Owner<S> {
         let Some(mut queue) = self.waiting.queues.remove(&session) else { return };
         while let Some((request, bytes)) = queue.requests.pop_front() {
             if price_of(&request) > 0 && !self.shared.cx.scheduler.has_credit(class) {
-                self.waiting.lines[0].push_back(session);
+                self.waiting.lines[0].push_back((self.shared.cx.now(), session));
             } else if self.clears(queue.caller, &request, class) {
                 self.waiting.bytes -= bytes;
                 self.serve(queue.caller, request);

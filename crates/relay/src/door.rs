@@ -1,0 +1,75 @@
+//! How many new connections a node takes. The rest are turned away before their handshakes, and never queued.
+//!
+//! The budget goes by the node's own wait alone, so it holds when all five relays are slow too.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+
+/// A handshake with its greeting takes about half a millisecond, so this many keep two threads busy.
+const MOST_PER_S: f32 = 4_096.0;
+/// So that a device gets in however slow the node is.
+const LEAST_PER_S: f32 = 4.0;
+/// The rate halves with each such wait. A crowd thus gets in as fast as it can without holding edits up for much longer.
+const HALVING_WAIT: Duration = Duration::from_micros(12_500);
+/// What is unused is saved up for so long, and always for this many.
+const BURST: Duration = Duration::from_millis(250);
+const LEAST_BURST: f32 = 8.0;
+/// The node may have time again long before it has served all that it has turned away.
+const LONGEST_RETRY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Door {
+    knocked_at: Time,
+    /// The part of the burst that has been spent.
+    spent: f32,
+    /// For how long those who were turned away will use up the rate.
+    promised: Duration,
+}
+
+impl Door {
+    /// Takes a connection, or says when it should come back. `strain` is [`crate::Node::strain`].
+    pub fn knock(&mut self, now: Time, strain: Duration) -> Result<(), Duration> {
+        let per_s = (MOST_PER_S / strain.div_duration_f32(HALVING_WAIT).exp2()).max(LEAST_PER_S);
+        let burst = (per_s * BURST.as_secs_f32()).max(LEAST_BURST);
+        let passed = now - std::mem::replace(&mut self.knocked_at, now);
+        self.spent = (self.spent - passed.as_secs_f32() * per_s / burst).max(0.0);
+        self.promised = self.promised.saturating_sub(passed);
+        if self.spent < 1.0 {
+            self.spent += 1.0 / burst;
+            return Ok(());
+        }
+        self.promised += Duration::from_secs_f32(1.0 / per_s);
+        if self.promised > LONGEST_RETRY {
+            // Round again, or all the rest would come back together.
+            self.promised -= LONGEST_RETRY / 2;
+        }
+        Err(self.promised)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of ten thousand a second, for ten seconds.
+    fn taken_per_s(strain_ms: u64) -> usize {
+        let mut door = Door::default();
+        let knocks = (0..100_000).map(|nth| door.knock(Time(100 * nth), Duration::from_millis(strain_ms)));
+        knocks.filter(Result::is_ok).count() / 10
+    }
+
+    #[test]
+    fn the_rate_falls_with_the_wait_but_never_to_nothing() {
+        assert_eq!([0, 25, 50, 100, 60_000].map(taken_per_s), [4_198, 1_049, 262, 16, 4]);
+    }
+
+    #[test]
+    fn those_who_are_turned_away_come_back_at_the_rate_that_is_taken() {
+        let mut door = Door::default();
+        let retries = Vec::from_iter((0..9_216).filter_map(|_| door.knock(Time(0), Duration::ZERO).err()));
+        assert_eq!(retries.len(), 8_192);
+        assert_eq!([4_095, 8_191].map(|nth| retries[nth].as_secs_f32().round()), [1.0, 2.0]);
+        assert!((0..99_999).all(|_| door.knock(Time(0), Duration::ZERO) <= Err(LONGEST_RETRY)));
+    }
+}
