@@ -41,6 +41,10 @@ impl Gate {
         Gate { slots: Semaphore::new(FIRST_WIDTH), pace: Mutex::new(Pace::new(slow_after)) }
     }
 
+    pub fn width(&self) -> usize {
+        lock(&self.pace).width
+    }
+
     pub async fn pass<T>(&self, step: impl Future<Output = T>) -> T {
         let slot = self.slots.acquire().await.expect("the gate is never closed");
         let began = Instant::now();

@@ -99,7 +99,11 @@ pub async fn work(
     let set_up = async {
         while tokio::time::timeout(PROGRESS_EVERY, set_up_over.recv()).await.is_err() {
             let (devices, groups) = (lock(&run.recorders).len(), run.groups.load(Relaxed));
-            eprintln!("worker {}: {devices} devices and {groups} groups so far", share.index);
+            let [enrolling, founding] = [&run.enrolling, &run.founding].map(Gate::width);
+            let index = share.index;
+            eprintln!(
+                "worker {index}: {devices} devices and {groups} groups so far, {enrolling} and {founding} at once"
+            );
         }
     };
     // Teams that are late join in when they can, and void the run.
