@@ -27,10 +27,11 @@ To compare the rules, 150 teams founded 900 groups on 15 of 0.7.0's nodes. In th
 | Set-up, s | 0.7's rule | The chosen rule | Never narrowing |
 |---|---|---|---|
 | Two nodes at 6%, in cycles of 32 ms | 18, 26, 20 | 33, 23, 21 | |
-| The harsh case | 214, 180, 206 | 130, 183, 188 | 190 |
+| The harsh case | 214, 180, 206 | 130, 183, 188, and 223 with no pair | 190 |
 
-**That is a small gain at best, and we had expected a large one.** In a further harsh run the gate for foundings stayed 48 to 144 wide, and a gate that never narrows was no quicker. So there the slow nodes themselves are the limit.
+**That is a small gain at best, and we had expected a large one.** In the run of 223 s the gate for foundings stayed 48 to 144 wide, and a gate that never narrows was no quicker. So there the slow nodes themselves are the limit.
 In that run and the control, foundings nearly stopped for 20 to 50 s with over a hundred under way, which was not traced. The gate for enrolments still fell to 8 while all of those were slow.
+**The wider gate also has a cost.** In that run three teams failed, because a look-up of their founders took over 120 s although four relays were sound. No run with 0.7's rule had that. It is a fault of the product, which a narrow gate hid.
 Whether the gate was what held up the fifty workers remains an inference. A worker's lines of progress now give both widths, so the next large run will show it.
 
 ## Changes
