@@ -51,3 +51,5 @@ pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
 pub const HEAD_START: Duration = Duration::from_secs(3);
 /// After the device has dated a board by an edit: the next edit dates it again.
 pub const DATED_WITHIN: Duration = Duration::from_secs(10);
+/// One of the only three relays in reach is still catching up: edits stop waiting for the device's own removal.
+pub const BARE_MAJORITY_READY_WITHIN: Duration = Duration::from_secs(8);

@@ -25,6 +25,7 @@ use crate::carrier::Carrier;
 use crate::device::Sharing;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
+use crate::own_removals::OwnRemovals;
 use crate::reading::holdings::{Holdings, Question};
 use crate::rows::{Rows, Table, Ticket};
 use crate::sealing::parse_authored;
@@ -51,6 +52,7 @@ pub struct Context<S> {
     pub(crate) cache: AttachmentCache,
     /// Topics that wait for the store to load rows.
     pub(crate) awaiting_rows: Set<Topic>,
+    pub(crate) own_removals: OwnRemovals,
     /// Each group's boards on which the ledger has work that waits, and whether a change waits for those.
     pub(crate) sending: Map<GroupId, (Set<BoardId>, bool)>,
     pub(crate) sharing: Map<BoardId, Sharing>,
@@ -294,6 +296,10 @@ impl<S: Store> Host for Context<S> {
         self.sending.get_mut(&group).map(|(_, is_awaited)| *is_awaited = true).is_some()
     }
 
+    fn holds_back_work(&self, group: GroupId) -> bool {
+        self.own_removals.hold_back_work(group)
+    }
+
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool {
         let may_share_first = self.may_share_board(group.first_board(), wish);
         if !self.config.takes_snapshots {
@@ -368,9 +374,13 @@ impl<S: Store> Core<S> {
         self.membership.group(group).filter(|info| info.status == Status::Member).map(|info| info.epoch)
     }
 
-    /// `None` while the device has heard of an epoch that it has not entered.
-    pub fn sealing_key(&mut self, group: GroupId) -> Option<(u64, ContentKey)> {
+    /// `None` while the device has heard of an epoch that it has not entered, or its own removal is bringing one about.
+    pub fn sealing_key(&mut self, topic: Topic) -> Option<(u64, ContentKey)> {
+        let group = topic.board()?.group;
         let epoch = self.epoch(group).filter(|_| self.membership.may_seal(group))?;
+        if self.awaits_own_removal(topic, group) {
+            return None;
+        }
         Some((epoch, self.content_key(group, epoch)?))
     }
 

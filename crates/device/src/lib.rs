@@ -19,6 +19,7 @@ mod event;
 mod fragment;
 mod learned_charter;
 mod outbox;
+mod own_removals;
 mod reading;
 mod refusals;
 mod salvage;

@@ -66,6 +66,8 @@ pub trait Host {
     fn withdraw(&mut self, topic: Topic, digest: Hash);
     /// Whether an edit or attachment to the board is unsaved. If so, the group is synced once none is.
     fn is_sending(&mut self, group: GroupId) -> bool;
+    /// Whether work in the group waits for a removal that the device has asked for.
+    fn holds_back_work(&self, group: GroupId) -> bool;
     /// Whether relays keep all deleted content from whoever this wish lets in. If not,
     /// [`super::Membership::resume_wishes`] follows.
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;

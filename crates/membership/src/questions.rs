@@ -156,6 +156,12 @@ impl Membership {
         })
     }
 
+    /// Whether the device has asked for a removal or a revocation that may yet take the group's newest key from someone.
+    pub(crate) fn is_shutting_out(&self, group: GroupId) -> bool {
+        self.unsent.values().any(|unsent| !unsent.is_lookup_refused)
+            || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity()))
+    }
+
     /// Whether the device's relay has named a newer epoch in this session.
     pub fn is_offered_epochs(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::is_offered_epochs)

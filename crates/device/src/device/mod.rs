@@ -207,6 +207,7 @@ impl<S: Store, D: Document> Device<S, D> {
             carrier: Default::default(),
             cache: Default::default(),
             awaiting_rows: Default::default(),
+            own_removals: Default::default(),
             sending: Default::default(),
             sharing: Default::default(),
             shared_spaces: Default::default(),

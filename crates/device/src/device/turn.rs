@@ -84,6 +84,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.renewal.ask_at,
             check_at,
             release_at,
+            context.own_removals.deadline(),
         ];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {
@@ -153,6 +154,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// One pass over everything that needs attention. Returns whether there was anything.
     fn work(&mut self, now: Time) -> bool {
         self.core.membership.end_turn(&mut self.core.context);
+        self.core.review_own_removals();
         let mut has_worked = false;
         while let Some(event) = self.core.membership.poll_event() {
             self.handle_membership_event(event);

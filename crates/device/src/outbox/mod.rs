@@ -451,8 +451,7 @@ impl Outbox {
                 && !(is_link_full || is_window_full)
                 && core.context.is_due(topic, queue.paused_until)
             {
-                let key =
-                    topic.board().filter(|_| permit.may_seal).and_then(|board| core.sealing_key(board.group));
+                let key = permit.may_seal.then(|| core.sealing_key(topic)).flatten();
                 let hold = if key.is_some() {
                     queue.hold(&mut core.context, &mut shared.opinion)
                 } else {

@@ -23,6 +23,7 @@ mod replica;
 mod resuming;
 mod rumours;
 mod seating;
+mod shutting_out;
 mod signing;
 mod upkeep;
 mod vetting;

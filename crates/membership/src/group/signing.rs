@@ -142,7 +142,7 @@ impl Group {
             if replica.member.roster().role(*user).is_some())
     }
 
-    fn revokes_an_open_link(&self, goal: &Goal) -> bool {
+    pub(super) fn revokes_an_open_link(&self, goal: &Goal) -> bool {
         matches!((goal, &self.replica), (Goal::Act(Action::RevokeInvite(link)), Some(replica))
             if replica.member.roster().invites().any(|(open, _)| open == *link))
     }
@@ -172,7 +172,9 @@ impl Group {
                 return Err(Reason::BadRevocation.into());
             }
             Wish { goal, .. }
-                if goal.is_in_every_group() && !context.pacing.may_start(group, context.host.clock().now) =>
+                if goal.is_in_every_group()
+                    && !context.host.holds_back_work(group)
+                    && !context.pacing.may_start(group, context.host.clock().now) =>
             {
                 return Ok(None);
             }
@@ -281,7 +283,7 @@ impl Goal {
         matches!(self, Goal::Add { .. } | Goal::Invite { .. })
     }
 
-    fn ends_writing(&self, own_user: UserId) -> bool {
+    pub(super) fn ends_writing(&self, own_user: UserId) -> bool {
         match self {
             Goal::Act(Action::Leave) => true,
             Goal::Act(
@@ -302,7 +304,7 @@ impl Goal {
         matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
     }
 
-    fn shuts_out_a_reader(&self) -> bool {
+    pub(super) fn shuts_out_a_reader(&self) -> bool {
         self.is_removal()
             || matches!(self, Goal::Act(Action::RemoveUserKeepingLinks(_) | Action::RevokeInvite(_)))
     }

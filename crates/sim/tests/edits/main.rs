@@ -57,6 +57,7 @@ mod opening;
 mod outbox;
 mod overlaps;
 mod overload;
+mod own_removals;
 mod pending;
 mod presence;
 mod reading;

@@ -71,7 +71,7 @@ impl Presence {
         if !core.context.is_due(topic, self.next_send.max(next_edit.unwrap_or_default())) {
             return false;
         }
-        let Some((epoch, key)) = core.sealing_key(board.group) else { return false };
+        let Some((epoch, key)) = core.sealing_key(topic) else { return false };
         let record =
             self.seal_patch(core, epoch, &key).unwrap_or_else(|| self.seal_base(core, board, epoch, &key));
         self.unsent_since = None;
