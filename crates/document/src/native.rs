@@ -56,6 +56,11 @@ impl YrsDocument {
         (result, update)
     }
 
+    /// Whether its client has used half of the ids that one can have, so that it should give way to a new document.
+    pub fn is_worn(&self) -> bool {
+        u64::from(self.doc.transact().store().get_local_state()) > super::reader::MAX_CLOCK / 2
+    }
+
     /// Whether a running transaction is neither a merge nor an [edit](YrsDocument::edit), so that nobody gets its update.
     pub fn is_from_outside(transaction: &TransactionMut) -> bool {
         transaction.origin().is_none_or(|origin| origin.as_ref() != MERGE_ORIGIN.as_bytes())
@@ -81,7 +86,7 @@ impl Document for YrsDocument {
     const SPLITS_PAIRS: bool = false;
 
     fn empty(client_id: u32) -> YrsDocument {
-        YrsDocument::new(client_id.into())
+        YrsDocument::from_random(client_id.into())
     }
 
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
@@ -112,7 +117,7 @@ impl Document for YrsDocument {
     }
 
     fn reset(&mut self, client_id: u32) {
-        *self = YrsDocument::new(client_id.into());
+        *self = YrsDocument::empty(client_id);
     }
 }
 

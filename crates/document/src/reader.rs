@@ -23,7 +23,7 @@ pub(super) const XML_TEXT: u8 = 6;
 pub(super) const COLLECTED_MARK: &[u8] = b"collected";
 
 /// `yrs` subtracts clocks as signed 32-bit numbers.
-const MAX_CLOCK: u64 = i32::MAX as u64;
+pub(super) const MAX_CLOCK: u64 = i32::MAX as u64;
 pub(super) const MAX_CLIENT: u64 = (1 << 53) - 1;
 /// Yjs throws on a longer one.
 const MAX_INTEGER_BYTES: usize = 8;

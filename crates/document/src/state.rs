@@ -237,7 +237,6 @@ impl BoardState {
 
     /// The same for an app, and so without the catalogue. It has the `refused` edits too, as far as they can be read.
     pub fn encode_with(&self, refused: &[&[u8]]) -> Vec<u8> {
-        let is_readable = |update: &&[u8]| Reader::new(update).update(drop).is_ok();
         let union = self.pruned_with(&refused.iter().copied().filter(is_readable).collect::<Vec<_>>());
         Union { catalogue: Catalogue::default(), ..union }.encode()
     }
@@ -319,6 +318,9 @@ impl BoardState {
 
     /// Whether the board has all of these updates, but perhaps for the content of what it has as deleted.
     pub fn has_all_but_deleted_content(&self, updates: &[&[u8]]) -> bool {
+        if !updates.iter().all(is_readable) {
+            return false;
+        }
         let whole = self.encode_with(updates);
         self.news_in(&whole).is_ok_and(|news| {
             news.is_none_or(|news| {
@@ -430,6 +432,10 @@ impl BoardState {
         let forgotten = Some(union_with(&[]).pruned().deleted.difference(wish));
         Union { forgotten: None, ..Union { forgotten, ..union }.pruned() }
     }
+}
+
+fn is_readable(update: &&[u8]) -> bool {
+    Reader::new(update).update(drop).is_ok()
 }
 
 impl Outline {

@@ -1,3 +1,5 @@
+import { mergeUpdates } from 'yjs';
+
 import { check } from './arguments.js';
 import { addAttachment, attachmentStream } from './attachments.js';
 import { inOwnRealm } from './bytes.js';
@@ -88,7 +90,13 @@ export class Board extends Group {
   async export(options: { ownCopy?: boolean } = {}): Promise<Uint8Array> {
     check.options({ options });
     check.flag({}, { ownCopy: options.ownCopy });
-    return this.client.tab.call('exportBoard', this.id, options.ownCopy === true);
+    const parts = await this.client.tab.call('exportBoard', this.id, options.ownCopy === true);
+    return parts.length > 1 ? mergeUpdates(parts) : parts[0];
+  }
+
+  /** This device's refused edits, as one Yjs update each. That includes any whose ids the board has used otherwise. */
+  refusedEdits(): Promise<Uint8Array[]> {
+    return this.client.tab.call('refusedEdits', this.id);
   }
 
   /** The versions that this writer may see, oldest first. Like the other calls about versions, it syncs first if it can. */

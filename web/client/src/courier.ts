@@ -294,7 +294,7 @@ export class Courier {
   }
 
   private async checkTidying(): Promise<void> {
-    const board = await this.tab
+    const [board] = await this.tab
       .call('exportBoard', this.board, true)
       .finally(() => (this.isTidyingCheckDue = false));
     const { view, state } = this;

@@ -6,7 +6,7 @@ import { check } from './arguments.js';
 import type { Board } from './board.js';
 import { noteAllSent, noteChosenBoard } from './chosen-boards.js';
 import type { Tessellate } from './client.js';
-import { giveOwnClientId } from './client-ids.js';
+import { giveOwnClientId, isWorn } from './client-ids.js';
 import { Courier } from './courier.js';
 import { TessellateError, errorOf } from './errors.js';
 import { mendRootNames } from './half-keys.js';
@@ -106,6 +106,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const handleError = (error: Error) => this.emit('error', [error]);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
+    doc.on('afterAllTransactions', this.renewClientId);
     this.undoneOrder = new UndoneOrder(doc, this);
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
       outermost: subdocs ? this.board.id : makers.get(options)?.board,
@@ -291,6 +292,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       for (const around of watchersOf(this.doc)) around.notice(this.doc, true, true);
     this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
+    this.doc.off('afterAllTransactions', this.renewClientId);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
     this.client.tab.onClose.delete(this.release);
@@ -345,6 +347,10 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (epoch !== this.epoch && this.courier.state) this.presence.announce();
     this.epoch = epoch;
     this.refresh();
+  };
+
+  private readonly renewClientId = () => {
+    if (isWorn(this.doc)) giveOwnClientId(this.doc, this.awareness);
   };
 
   private readonly handleDestroy = () => this.destroy();

@@ -1,6 +1,6 @@
 //! Documents and presence.
 
-use js_sys::Function;
+use js_sys::{Function, Uint8Array};
 use tessellate_device::membership::Status;
 use tessellate_device::{BoardState, Code, subdocument_board};
 use tessellate_wire::BoardId;
@@ -179,6 +179,12 @@ impl Core {
     #[wasm_bindgen(js_name = exportBoard)]
     pub fn export_board(&self, board: &str) -> Result<Vec<u8>> {
         self.device.export(parse_board(board)?)?.ok_or_else(not_open)
+    }
+
+    #[wasm_bindgen(js_name = refusedEdits)]
+    pub fn refused_edits(&self, board: &str) -> Result<Vec<Uint8Array>> {
+        let refused = self.device.refused_edits(parse_board(board)?)?;
+        Ok(refused.iter().map(|(_, update)| Uint8Array::from(&update[..])).collect())
     }
 
     #[wasm_bindgen(js_name = setPresence)]

@@ -143,6 +143,7 @@ export function makeCalls(
       await driver.disk.database.shred();
     },
     exportBoard: (board: BoardId, acceptsOwnCopy: boolean) => openBoard(board).export(acceptsOwnCopy),
+    refusedEdits: (board: BoardId) => driver.core.refusedEdits(board),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
     ...makeVersionCalls(driver, openBoard, once, callerGone),
 

@@ -24,6 +24,7 @@ const AFTER_EDITS = new Set<keyof Calls>([
   'stopWriting',
   'createInvite',
   'exportBoard',
+  'refusedEdits',
   'saveVersion',
   'prepareRestore',
   'restoreVersion',

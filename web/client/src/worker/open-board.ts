@@ -238,8 +238,8 @@ export class OpenBoard {
     await this.store(undefined);
   }
 
-  /** Syncs first, since the device may never have read the board, or not lately. */
-  async export(acceptsOwnCopy: boolean): Promise<Uint8Array> {
+  /** Syncs first, since the device may never have read the board, or not lately. Refused edits that the core cannot read follow it. */
+  async export(acceptsOwnCopy: boolean): Promise<[board: Uint8Array, ...unreadable: Uint8Array[]]> {
     const isSynced = await this.readNow(!acceptsOwnCopy);
     const { claimed, creating, standing } = this.status();
     const mayRead = (standing === 'writer' || standing === 'viewer') && !creating && !isOffline(this.driver);
@@ -249,13 +249,14 @@ export class OpenBoard {
         'the relays have not confirmed that this copy has every saved edit; pass { ownCopy: true } to export it anyway',
       );
     const update = this.driver.core.exportBoard(this.id);
+    const unreadable = this.driver.core.refusedEdits(this.id).filter((edit) => !this.isReadable(edit));
     this.noteSeen();
-    if (update.length <= EMPTY_UPDATE_BYTES && !isSynced && !creating)
+    if (update.length <= EMPTY_UPDATE_BYTES && unreadable.length === 0 && !isSynced && !creating)
       throw new TessellateError(
         standing === 'outsider' ? 'not-member' : 'unavailable',
         'this device has no copy of the board, and cannot read it now',
       );
-    return update;
+    return [update, ...unreadable];
   }
 
   /** Syncs first in the same way, and keeps the board open for the work. */
@@ -476,6 +477,16 @@ export class OpenBoard {
     } catch (error) {
       rethrowTrap(error);
       return true;
+    }
+  }
+
+  private isReadable(update: Uint8Array): boolean {
+    try {
+      this.driver.core.supports(this.id, update);
+      return true;
+    } catch (error) {
+      rethrowTrap(error);
+      return false;
     }
   }
 
