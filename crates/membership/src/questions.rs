@@ -157,7 +157,7 @@ impl Membership {
     }
 
     /// Whether the device has asked for a removal or a revocation that may yet take the group's newest key from someone.
-    pub(crate) fn is_shutting_out(&self, group: GroupId) -> bool {
+    pub fn is_shutting_out(&self, group: GroupId) -> bool {
         self.unsent.values().any(|unsent| !unsent.is_lookup_refused)
             || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity()))
     }

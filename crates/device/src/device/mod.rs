@@ -5,13 +5,11 @@ mod backstage;
 mod belonging;
 mod boards;
 mod clearing;
-mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod import;
 mod inbound;
 pub(crate) mod ledger;
 mod lost_attachments;
-#[cfg(feature = "yrs")]
 pub(crate) mod postponed;
 mod recovering;
 mod refused;

@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tessellate_sdk::{BoardId, Client, Contest, DeviceId, Postponed};
+use tessellate_sdk::{BoardId, Client, DeviceId, Postponed, Seen};
 use tessellate_wire::Hash;
 
-use super::board::key_edit;
+use super::keys::key_edit;
 
 const FILE: &str = "postponed.json";
 
@@ -18,7 +18,7 @@ struct Entry {
     edit: Edit,
     #[serde(default)]
     ids: Vec<String>,
-    contest: Option<Contest>,
+    contest: Option<Seen>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +34,12 @@ pub async fn convert(home: &Path, client: &Client) -> anyhow::Result<()> {
     if edits.is_empty() {
         return Ok(());
     }
-    edits.into_iter().try_for_each(|(id, edit)| client.postpone(id, edit))?;
+    for (id, edit) in edits {
+        let mut all = client.postponed(id)?;
+        all.retain(|old| old.edit.key != edit.edit.key);
+        all.push(edit);
+        client.set_postponed(id, &all)?;
+    }
     client.stored().await?;
     tessellate_node::files::remove(&home.join(FILE))
 }
@@ -56,7 +61,7 @@ pub fn unconverted_edits(home: &Path, device: Option<DeviceId>) -> anyhow::Resul
             Edit::Set { key, value } => key_edit(key, Some(value)),
             Edit::Unset { key } => key_edit(key, None),
         };
-        (group, Postponed { edit, ids, contest })
+        (group, Postponed { edit, ids, seen: contest })
     });
     Ok(converted.collect())
 }

@@ -35,12 +35,13 @@ fn a_removal_that_waited_does_not_stand_in_for_one_after_a_new_add() {
 }
 
 #[test]
-fn a_backup_does_not_make_postponed_edits_again() {
+fn a_backup_does_not_make_a_newcomers_offline_edits_again() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     relays.kill(0..5);
     bob.unconfirmed(&["board", "set", &group, "goal", "first"]);
+    bob.unconfirmed(&["board", "set", &group, "note", "soon gone"]);
     bob.unconfirmed(&["board", "unset", &group, "note"]);
     let [backup, other] = ["backup", "other"].map(|name| Home::empty(relays.path(name)));
     [&backup, &other].iter().for_each(|copy| copy_folder(&bob.path, &copy.path));
@@ -60,7 +61,7 @@ fn a_backup_does_not_make_postponed_edits_again() {
 }
 
 #[test]
-fn a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_has_not_made() {
+fn a_removed_backup_calls_only_those_offline_edits_refused_that_its_original_has_not_made() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
@@ -80,7 +81,9 @@ fn a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_h
         let copy = Home::empty(relays.path(&format!("copy-{tries}")));
         copy_folder(&backup.path, &copy.path);
         copy.refused(&["sync"], "were refused");
-        copy.ok(&["board", "export", &group]) == r#"{"unmade":"1"}"#
+        assert!(copy.ok(&["board", "export", &group]).contains(r#""unmade":"1""#));
+        let saved = copy.ok(&["board", "export", &group, "--yjs"]);
+        saved.contains("made") && !saved.contains("unmade")
     });
 }
 
