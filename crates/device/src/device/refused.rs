@@ -74,7 +74,12 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.core.standing(id.group) == Standing::Out && self.postponed_counts.contains_key(&id) {
             self.set_postponed(id, &[]);
         }
+        let can_read = matches!(self.core.standing(id.group), Standing::Writer | Standing::Reader);
         let rows = &mut self.core.context.rows;
+        // It holds them too.
+        if can_read && self.outbox.refused_edits(id) > 0 {
+            rows.delete(Table::Former.of_board(id));
+        }
         self.outbox.drop_refused_edits(rows, id);
         self.outbox.drop_refused_attachments(rows, id);
         rows.ticket();

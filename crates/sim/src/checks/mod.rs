@@ -7,6 +7,7 @@ mod keys;
 mod logs;
 mod news;
 mod removal;
+mod removers;
 mod secrecy;
 mod servers;
 mod synced;
@@ -31,6 +32,7 @@ use self::logs::Logs;
 use self::news::Listings;
 pub use self::news::NEWS_NONCE;
 use self::removal::Removals;
+use self::removers::Removers;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
 use self::synced::Synced;
@@ -53,6 +55,7 @@ pub struct Checks {
     pub edits: Edits,
     pub secrecy: Secrecy,
     pub removals: Removals,
+    pub removers: Removers,
     pub trims: Trims,
     pub dials: Dials,
     pub synced: Synced,
@@ -74,6 +77,7 @@ impl Checks {
             edits: Edits::default(),
             secrecy: Secrecy::default(),
             removals: Removals::default(),
+            removers: Removers::default(),
             trims: Trims::default(),
             dials: Dials::default(),
             synced: Synced::default(),
@@ -207,6 +211,7 @@ impl Checks {
     pub fn see_device_start(&mut self, device: Dev, core: &SimDevice) {
         self.secrecy.see_device_start(device);
         self.keys.see_device_start(device, core);
+        self.removers.see_device_start(device, core);
         self.trims.see_device_start(device, core);
     }
 
@@ -253,6 +258,7 @@ impl Checks {
                     self.edits.see_board(device, *board, document);
                 }
             }
+            Event::Sent { board, epoch, .. } => self.removers.see_sent(device, core, board.group, *epoch),
             Event::Synced { board } if core.board_status(*board).is_synced && are_boards_right => {
                 self.synced.see_synced(device, core, *board, &self.edits.made, self.liars)
             }

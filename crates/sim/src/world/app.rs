@@ -162,7 +162,12 @@ impl World {
         change: Change,
     ) -> Result<ChangeId, membership::Error> {
         self.note(format_args!("{:?} ASKS {group:?} {change:?}", device));
-        self.act(device, |core| core.with_membership(|groups, host| groups.change(host, group, change)))
+        let asked =
+            self.act(device, |core| core.with_membership(|it, host| it.change(host, group, change)))?;
+        if let Some(core) = &self.handsets[device.0].core {
+            self.checks.removers.see_asked(device, core, group, asked);
+        }
+        Ok(asked)
     }
 
     #[track_caller]

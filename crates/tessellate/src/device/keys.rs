@@ -115,11 +115,11 @@ async fn confirm(session: &Session, board: &Board, edit: &KeyEdit, made: Made) -
     Ok(())
 }
 
-/// An even one, which leaves the next for its probe.
+/// The next one is unused too, for its probe.
 fn unused_client(board: &Board, clients: Range<u64>) -> Result<u64, Error> {
     let used = board.draft(0, &[])?.doc().transact().state_vector();
     let is_used = |client| used.get(&tessellate_sdk::yrs::ClientID::new(client)) > 0;
-    let mut drawn = std::iter::repeat_with(|| rand::random_range(clients.clone()) & !1);
+    let mut drawn = std::iter::repeat_with(|| rand::random_range(clients.start..clients.end - 1));
     Ok(drawn.find(|client| !is_used(*client) && !is_used(client + 1)).expect("the draws never end"))
 }
 

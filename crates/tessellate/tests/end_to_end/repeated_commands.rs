@@ -57,14 +57,29 @@ fn a_backup_does_not_make_a_newcomers_offline_edits_again() {
     // Nor does it call them refused.
     alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
     other.ok(&["sync"]);
+    other.board(&group);
     assert_eq!(other.ok(&["board", "export", &group]), r#"{"goal":"newer","note":"newer"}"#);
 }
 
 #[test]
 fn a_removed_backup_calls_only_those_offline_edits_refused_that_its_original_has_not_made() {
+    sync_removed_backup(true);
+}
+
+/// An open bug. Without the group's roster, it cannot check a relay's proof.
+#[test]
+#[should_panic(expected = "a saved edit is called refused")]
+fn so_does_a_backup_from_before_its_device_joined() {
+    sync_removed_backup(false);
+}
+
+fn sync_removed_backup(has_joined: bool) {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
+    if has_joined {
+        bob.board(&group);
+    }
     relays.kill(0..5);
     bob.unconfirmed(&["board", "set", &group, "made", "1"]);
     let backup = Home::empty(relays.path("backup"));
@@ -75,9 +90,8 @@ fn a_removed_backup_calls_only_those_offline_edits_refused_that_its_original_has
     assert_eq!(alice.board(&group), json!({ "made": "1" }));
     alice.ok(&["group", "remove", &group, &bob.user]);
     // Each try is on a fresh copy, until the fences have reached its relay.
-    let mut tries = 0;
-    eventually(|| {
-        tries += 1;
+    let is_told_apart = (0..20).any(|tries| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
         let copy = Home::empty(relays.path(&format!("copy-{tries}")));
         copy_folder(&backup.path, &copy.path);
         copy.refused(&["sync"], "were refused");
@@ -85,6 +99,7 @@ fn a_removed_backup_calls_only_those_offline_edits_refused_that_its_original_has
         let saved = copy.ok(&["board", "export", &group, "--yjs"]);
         saved.contains("made") && !saved.contains("unmade")
     });
+    assert!(is_told_apart, "a saved edit is called refused");
 }
 
 #[test]

@@ -1,0 +1,37 @@
+# An unsynced `board set` yields
+
+**The problem.** Release 0.7 let an offline `board set` [beat every value that it had not read](bugs/offline-set-loses-to-an-older-value.md), by a Yjs client that began with the date. So an offline `set` and `unset` deleted another member's later saved value in 10 keys of 10, and a fast clock outranked later edits.
+Dated clients, contests, postponed edits and their markers took 553 lines in four files of the core and the SDK, and more in the outbox. Only the command line used them.
+
+**What we saw.** Offline, a device cannot tell an older unread value from a later one. Only clocks could, and every attempt to mend a clock had made things worse. One of the two must be given up, and the saved value is the one with a promise.
+
+**The rule.** An edit replaces what its device has read, and yields to any other value. Yjs keeps the higher client's of two values that had not seen each other, so the rule is only a choice of client:
+
+| The device | Its client |
+|---|---|
+| Has synced | An ordinary one, from 2^22, as in apps |
+| Has read one or two relays | From 2^21 |
+| Has read none | Below that |
+| Has read a former writer's value of the key, and cannot merge it without a majority | From 2^52, since it may not build on that value |
+
+The edit enters the outbox at once, even before the device has joined. So a backup repeats the same Yjs ids and does no harm, and a refusal is like any other. Markers, contests and dated clients are gone.
+
+A command that is still running when two relays save its edit reads them, and repeats the edit if it has lost. It must not repeat over someone who had seen it. A *probe* tells the two apart: the same edit by the next client, which is never sent. It lands just after the edit and all that follows that, so it wins unless an unread value does.
+
+| Option | Outcome |
+|---|---|
+| Ordinary clients, as in an app | The deleted value still wins half the time. |
+| Postpone every offline edit, and make it on the synced board | [Built before](bugs/offline-set-is-postponed.patch). It erases values that its user never saw, and only a command on that board can send it. |
+| The same, but only if the key still has the value that was seen | Two offline edits would be ordered too. But beside one relay an edit must be passed on at once, so both ways would be needed. It is kept for a former member, which may not use the outbox. |
+| Win beside two relays, and yield only offline | A `set` and `unset` on the small side of a partition still delete the large side's later value. |
+
+**Costs.**
+
+- An offline `set` of a key that another member has set since the device last read the board has no effect. The command says so when it exits with 3.
+- Of two edits that were both made offline, either may win, and that may be a deleted value.
+- Two unsynced edits whose devices have not seen each other's share a client once in two million pairs, and one of them is then lost. There is no more room below the ids of apps.
+- A removed backup of a release up to 0.7 calls a postponed edit refused even if its original has made it.
+
+**What earlier releases left.** Their postponed edits are still made once, on the synced board, over whatever it holds. That code is in the command line now, and the core only stores and counts the rows.
+
+**Tests.** `crates/tessellate/tests/end_to_end/unsent_edits.rs`.

@@ -1,0 +1,24 @@
+# A removed user read what its remover wrote afterwards
+
+**Found by** a model reviewer of 0.7.0, on the real programs, in three runs of three.
+
+**How it showed.** With the relays stopped, an admin removed a user and then set a key. When the relays were back, the edit went out under the old key, ahead of the removal. Online the same happened to every edit in the 0.7 s that a removal takes.
+
+**Cause.** The promise began at the commit, and only [titles waited](removed-user-reads-later-title.md). But a person who has pressed Remove takes it for done.
+
+**Fix.** Edits, attachments, versions, snapshots and presence all get their key from one function. That now gives none while the group has a wish that shuts out a reader, or the device has a revocation that it has yet to bring to its groups. Both are stored, so the wait outlasts a restart with no row of its own.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Which work waits? | All of the group's that is unsent. | Only what came after the request. That needs a stored place in each queue, to save a second for edits that were made just before. |
+| When is there no majority? | When the link says *cut off*, which it does only after dialling the other four. | The own relay's word. A relay that is cut off alone, or lies, would then have the work sealed at once. |
+| What if three relays are in reach and one cannot vote? | The work goes on after 8 s in which one of the three has been busy. A wiped or rebooted relay needs a fourth, so edits would otherwise stop for the whole outage. | A fixed limit on every wait. Slow disks would then bring the leak back, and a command of 20 s would never reach it. |
+| A revocation in thousands of groups? | Each group waits only for its own commit, and one with waiting work skips the queue of 256. | Waiting for the whole change, which one stuck group could keep open. |
+
+**Waits that would have been circular.** A leave or a demotion of oneself waits for the outbox, and holds back later removals. A new link waits for a snapshot of the own deletions, and holds back its own end. Those requests hold up no work. An add that waits for a snapshot was already refused when its user's removal follows.
+
+**Still open by choice.** A replacement of the recovery key can need more than three relays, so work waits only from its confirmation.
+
+**Cost.** The remover's own edits and cursor in that group are late by one commit. At the peak that is about 110 removals a second, so some hundreds of 400,000 edits if every remover is typing.
+
+**Tests.** `crates/sim/tests/edits/own_removals.rs`.
