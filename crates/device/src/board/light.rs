@@ -22,17 +22,17 @@ pub(super) struct Tally {
     early: BTreeMap<(StreamId, u64), (Edits, u64)>,
     /// For each log, the newest run and its end, if the cursor has yet to pass it.
     skimmed: Vec<(Run, u64)>,
-    /// Trimmed records were skipped, so a stream may start anywhere.
-    has_skipped: bool,
-    /// Only these say which edits were skipped.
+    /// Only these say which edits were skipped with trimmed records.
     snapshots: Vec<SnapshotNotice>,
+    /// One of those has given way to a later one, which the next subscription will offer.
+    pub lacks_snapshot: bool,
 }
 
 impl Tally {
-    pub fn after_skip(offered: &Records) -> Tally {
-        let mut snapshots: Vec<SnapshotNotice> = offered.iter().filter_map(notice_in).collect();
-        snapshots.dedup();
-        Tally { has_skipped: true, snapshots, ..Tally::default() }
+    pub fn handle_skip(&mut self, offered: &Records) {
+        self.snapshots = offered.iter().filter_map(notice_in).collect();
+        self.snapshots.dedup();
+        self.lacks_snapshot = self.snapshots.is_empty();
     }
 
     /// Reports the edits in the snapshots. Returns whether any has yet to come.
@@ -40,12 +40,23 @@ impl Tally {
         while let Some(notice) = self.snapshots.last() {
             match Snapshot::fetch(core, board, notice, Purpose::Load) {
                 Fetched::NotYet => return true,
-                Fetched::Ready(snapshot) => core.context.emit(snapshot_merged(board, snapshot.streams)),
-                Fetched::Unusable => {}
+                Fetched::Ready(snapshot) => self.start_from(core, board, &snapshot),
+                Fetched::Unusable => self.lacks_snapshot = true,
             }
             self.snapshots.pop();
         }
-        false
+        self.lacks_snapshot
+    }
+
+    fn start_from<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, snapshot: &Snapshot) {
+        core.context.emit(snapshot_merged(board, snapshot.streams.clone()));
+        for &((_, stream), count) in &snapshot.streams {
+            let next = self.streams.entry(stream).or_default();
+            *next = count.max(*next);
+            self.report_ready(core, board, stream, None);
+        }
+        // A removed writer's edits travel unmerged, until the evidence for them has come.
+        snapshot.pending.waiting_records().for_each(|record| self.handle_record(core, board, record));
     }
 
     /// Reports a run that continues its log without hashing it, since the next will say where it led.
@@ -85,20 +96,30 @@ impl Tally {
         };
         let Some(edits) = edits_of(&record).filter(|edits| edits.first.author != core.id) else { return };
         let stream = edits.first.stream;
-        let next =
-            self.streams.entry(stream).or_insert(if self.has_skipped { edits.first.sequence } else { 0 });
-        let mut candidate = Some((edits, record.header.epoch));
-        if edits.first.sequence > *next {
-            self.early.extend(candidate.take().map(|early| ((stream, edits.first.sequence), early)));
+        let read = (edits, record.header.epoch);
+        match edits.first.sequence > self.streams.get(&stream).copied().unwrap_or(0) {
+            true => _ = self.early.insert((stream, edits.first.sequence), read),
+            false => self.report_ready(core, board, stream, Some(read)),
         }
-        while let Some((edits, epoch)) = candidate {
+    }
+
+    /// Reports the record that has just been `read`, and the early ones whose turn has come.
+    fn report_ready<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        board: BoardId,
+        stream: StreamId,
+        mut read: Option<(Edits, u64)>,
+    ) {
+        let next = self.streams.entry(stream).or_default();
+        while let Some((edits, epoch)) = read.take().or_else(|| {
+            self.early.extract_if((stream, 0)..=(stream, *next), |_, _| true).next().map(|(_, early)| early)
+        }) {
             if edits.sequences().end > *next {
                 let edits = edits.starting_at(*next);
                 *next = edits.sequences().end;
                 core.context.emit(Event::Merged { board, edits, epoch, update: Bytes::new() });
             }
-            let ready = self.early.range((stream, 0)..=(stream, *next)).next().map(|(key, _)| *key);
-            candidate = ready.and_then(|key| self.early.remove(&key));
         }
     }
 }

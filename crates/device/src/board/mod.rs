@@ -404,9 +404,9 @@ impl<D: Document> Board<D> {
         self.full.iter_mut().filter(|_| !renaming.is_empty()).for_each(|full| full.rename(&renaming));
         self.notice_retreat(outbox);
         #[cfg(feature = "light")]
-        if self.full.is_none() && self.feed.cursor.distance_to(&trimmed) > 0 {
+        if self.full.is_none() && (self.feed.cursor.distance_to(&trimmed) > 0 || self.tally.lacks_snapshot) {
             self.feed.cursor.skip_to(&trimmed);
-            self.tally = light::Tally::after_skip(&snapshots);
+            self.tally.handle_skip(&snapshots);
         }
         if let Some(full) = &mut self.full {
             full.handle_offers(Offers::new(snapshots, trimmed, retained));
@@ -520,6 +520,10 @@ impl<D: Document> Board<D> {
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
         #[cfg(feature = "light")]
         let is_loading = is_loading || self.tally.load(core, self.id);
+        #[cfg(feature = "light")]
+        if self.tally.lacks_snapshot {
+            self.renew_at.get_or_insert(core.context.now() + FIRST_RETRY);
+        }
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
         let is_outdated = self.full.as_ref().is_some_and(|full| {
             full.content.replica.has_unreadable || self.is_outdated && full.content.replica.awaits_features

@@ -90,7 +90,7 @@ fn sync_removed_backup(has_joined: bool) {
     assert_eq!(alice.board(&group), json!({ "made": "1" }));
     alice.ok(&["group", "remove", &group, &bob.user]);
     // Each try is on a fresh copy, until the fences have reached its relay.
-    let is_told_apart = (0..20).any(|tries| {
+    let is_told_apart = (0..if has_joined { 20 } else { 2 }).any(|tries| {
         std::thread::sleep(std::time::Duration::from_millis(100));
         let copy = Home::empty(relays.path(&format!("copy-{tries}")));
         copy_folder(&backup.path, &copy.path);
