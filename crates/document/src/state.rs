@@ -318,7 +318,7 @@ impl BoardState {
 
     /// Whether the board has all of these updates, but perhaps for the content of what it has as deleted.
     pub fn has_all_but_deleted_content(&self, updates: &[&[u8]]) -> bool {
-        if !updates.iter().all(is_readable) {
+        if updates.iter().any(|update| !update.is_empty() && !is_readable(update)) {
             return false;
         }
         let whole = self.encode_with(updates);

@@ -30,6 +30,7 @@ export type Repeatable = Pick<
   | 'prepareRestore'
   | 'readAttachment'
   | 'recovery'
+  | 'refusedEdits'
   | 'resumeRecovery'
   | 'revokedWith'
   | 'savedShare'
