@@ -2,7 +2,7 @@
 
 **On a calm day edits cost about the same as in 0.6.0, but a change takes 1.1 s in place of 0.8, and 5 s in place of 1.4 at p99, which is [an add that waits for a writer](#which-changes-are-slower). In a burst of changes, relays send each other 14% more bytes. They used 7% more CPU on a busy host, and 39% more in [an earlier, quieter run](#at-235e5bf7).**
 
-**One new run of `burst` [broke `saved_is_delivered`](#the-violation), and we have not traced why.**
+**One new run of `burst` [broke `saved_is_delivered`](#the-violation), which was [a fault of the lab](bugs/lab-light-guest-misses-edits.md).**
 
 ## Method
 
@@ -36,9 +36,7 @@ With seed 1, the new commit's `burst` reported this in the group of 2,000:
 saved_is_delivered: device 2000 lacks 2 saved edits of device 493, from number 0, saved at 14838753 µs
 ```
 
-Device 2000 seems to be a guest, and the edits were saved before the bursts that add guests. That resembles [an earlier fault of the lab](bugs/lab-light-guest-skips-its-snapshot.md), but both commits have its repair, so the cause may lie in the product.
-By reading, a light guest gives up a snapshot whose blob is gone, and never loads its successor (`Tally::load`). A burst of adds presents many snapshots, each of which frees the last, so that would explain it without any loss. We have not shown that it did.
-The run was not void. We kept no history of it, and have not tried to reproduce it.
+Device 2000 was a light guest, and device 493 was removed in the burst that added it. We later [traced that to the lab](bugs/lab-light-guest-misses-edits.md). Our first guess, a snapshot that had given way to its successor, was only the rarest of three causes.
 
 ## `workday`
 

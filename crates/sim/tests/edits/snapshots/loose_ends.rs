@@ -250,3 +250,32 @@ fn a_missing_blob_holds_up_snapshots_while_a_relay_that_may_have_it_is_unheard()
     world.run_for(MINUTE);
     assert_eq!(notices.get(), 0);
 }
+
+/// The lab's checker takes whatever its light devices do not report for lost.
+#[test]
+fn a_light_guest_reports_what_a_snapshot_carries_unmerged_and_what_follows_in_any_log() {
+    let mut doubtful = None;
+    let (mut world, [ann, ..], group) = with_a_doubtful_edit(2, false, |world, eve, group| {
+        doubtful = Some(world.set(eve, group, "last", "1"))
+    });
+    let guest = absent_viewer(&mut world, ann, group);
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group));
+    let mut edits = Vec::from_iter(doubtful);
+    for seat in [2, 0, 3, 1] {
+        move_to(&mut world, ann, relay(seat));
+        edits.push(world.set(ann, group, &format!("at {seat}"), "1"));
+        world.run_for(ms(1_000));
+    }
+    world.start(guest);
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    world.act(guest, |core| core.open_light_board(group.first_board(), true));
+    world.run_for(ms(10_000));
+    for edit in edits {
+        let reports = count_events(&world, guest, |event| match event {
+            Event::Merged { edits, .. } => edits.contains(edit),
+            Event::SnapshotMerged { streams, .. } => streams.iter().any(|edits| edits.contains(edit)),
+            _ => false,
+        });
+        assert_eq!(reports, 1, "{edit:?}");
+    }
+}
