@@ -67,7 +67,7 @@ test('edits that are refused for their clock stay on the device, and are in the 
 
   const next = new TessellateProvider(client, board, new Y.Doc());
   await new Promise((resolve) => next.once('synced', resolve));
-  assert.equal(next.saveState, 'refused');
+  await assert.rejects(next.whenSaved(), { code: 'refused-work' });
   assert.equal(documentOf(await next.board.export()).getText().toJSON(), doc.getText().toJSON());
 });
 
