@@ -61,8 +61,9 @@ pub async fn edit(session: &Session, id: BoardId, edit: KeyEdit) -> anyhow::Resu
             synced => synced?,
         }
     }
-    let replaced = postponed::take(session, id, &edit)?;
-    let made = board.edit(|transaction| postponed::apply_and_mark(&edit, &replaced, transaction))?;
+    let made = postponed::replace(session, id, &edit, |replaced| {
+        board.edit(|transaction| postponed::apply_and_mark(&edit, replaced, transaction))
+    })?;
     confirm_saved(session, &board, made).await
 }
 
@@ -88,15 +89,17 @@ async fn make(session: &Session, board: &Board, edit: &KeyEdit, is_read: bool) -
         client = unused_client(board, ABOVE_ALL)?;
         probe = probe_after(board, edit, client)?;
     }
-    let replaced = postponed::take(session, board.id(), edit)?;
-    let ((), update) = board.draft(client, &[])?.edit(|transaction| {
-        // A deletion alone has no rank.
-        if is_contested && edit.value.is_none() {
-            apply(&KeyEdit { value: Some(String::new()), ..edit.clone() }, transaction);
-        }
-        postponed::apply_and_mark(edit, &replaced, transaction);
-    });
-    Ok(Made { id: update.map(|update| board.apply_early_update(update)).transpose()?, probe })
+    let id = postponed::replace(session, board.id(), edit, |replaced| {
+        let ((), update) = board.draft(client, &[])?.edit(|transaction| {
+            // A deletion alone has no rank.
+            if is_contested && edit.value.is_none() {
+                apply(&KeyEdit { value: Some(String::new()), ..edit.clone() }, transaction);
+            }
+            postponed::apply_and_mark(edit, replaced, transaction);
+        });
+        update.map(|update| board.apply_early_update(update)).transpose()
+    })?;
+    Ok(Made { id, probe })
 }
 
 /// The relays that save the edit may hold a value that it yields to. The command has read that by then, and replaces it.
@@ -117,7 +120,7 @@ async fn confirm(session: &Session, board: &Board, edit: &KeyEdit, made: Made) -
 
 /// The next one is unused too, for its probe.
 fn unused_client(board: &Board, clients: Range<u64>) -> Result<u64, Error> {
-    let used = board.draft(0, &[])?.doc().transact().state_vector();
+    let used = board.read(|document| document.state_vector())?;
     let is_used = |client| used.get(&tessellate_sdk::yrs::ClientID::new(client)) > 0;
     let mut drawn = std::iter::repeat_with(|| rand::random_range(clients.start..clients.end - 1));
     Ok(drawn.find(|client| !is_used(*client) && !is_used(client + 1)).expect("the draws never end"))

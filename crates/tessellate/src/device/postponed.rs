@@ -14,25 +14,35 @@ const MADE: &str = "tessellate/postponed";
 
 /// Returns whether the edit would change anything.
 pub fn keep(session: &Session, board: &Board, edit: KeyEdit) -> Result<bool, Error> {
-    let (mut ids, value) = (take(session, board.id(), &edit)?, value_id(board, &edit)?);
+    let (mut all, value) = (session.client.postponed(board.id())?, value_id(board, &edit)?);
+    let mut ids = take_replaced(&mut all, &edit);
     if edit.value.is_none() && value.is_none() && ids.is_empty() {
         return Ok(false);
     }
     ids.push(format!("{:016x}", rand::random::<u64>()));
-    let mut all = session.client.postponed(board.id())?;
     all.push(Postponed { edit, ids, seen: Some(Seen::of(value)) });
     session.client.set_postponed(board.id(), &all).map(|()| true)
 }
 
-/// Drops the one that a later edit of its key replaces, and returns its ids.
-pub fn take(session: &Session, id: BoardId, later: &KeyEdit) -> Result<Vec<String>, Error> {
+/// Drops the postponed edit of a key once a `later` one is made. `make` gets the ids that it has to mark.
+pub fn replace<T>(
+    session: &Session,
+    id: BoardId,
+    later: &KeyEdit,
+    make: impl FnOnce(&[String]) -> Result<T, Error>,
+) -> Result<T, Error> {
     let mut all = session.client.postponed(id)?;
-    let is_replaced = |old: &mut Postponed| (&old.edit.map, &old.edit.key) == (&later.map, &later.key);
-    let ids = Vec::from_iter(all.extract_if(.., is_replaced).flat_map(|old| old.ids));
+    let ids = take_replaced(&mut all, later);
+    let made = make(&ids)?;
     if !ids.is_empty() {
         session.client.set_postponed(id, &all)?;
     }
-    Ok(ids)
+    Ok(made)
+}
+
+fn take_replaced(all: &mut Vec<Postponed>, later: &KeyEdit) -> Vec<String> {
+    let is_replaced = |old: &mut Postponed| (&old.edit.map, &old.edit.key) == (&later.map, &later.key);
+    all.extract_if(.., is_replaced).flat_map(|old| old.ids).collect()
 }
 
 pub fn apply_and_mark(edit: &KeyEdit, ids: &[String], transaction: &mut TransactionMut) {
