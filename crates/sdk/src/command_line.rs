@@ -14,6 +14,11 @@ impl Client {
         self.change(|device| device.set_postponed(id, all))
     }
 
+    /// Edits that count as refused for want of an invitation then stay so, even if the user is added later.
+    pub fn refuse_if_uninvited(&self, id: BoardId) -> Result<()> {
+        self.change(|device| device.refuse_if_uninvited(id))
+    }
+
     pub fn boards_with_postponed(&self) -> Result<Vec<BoardId>> {
         self.shared.read(|state| Ok(state.device.boards_with_postponed()))
     }

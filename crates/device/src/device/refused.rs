@@ -141,7 +141,8 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn refuse_if_uninvited(&mut self, id: BoardId) {
+    /// Keeps its work from going out even if the device gets in after all.
+    pub fn refuse_if_uninvited(&mut self, id: BoardId) {
         if self.is_uninvited(id) {
             let topics: Vec<Topic> = self.outbox.topics_of(id).collect();
             topics.into_iter().for_each(|topic| self.outbox.give_up_writing(&mut self.core, topic, id));

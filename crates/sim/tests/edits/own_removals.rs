@@ -11,7 +11,7 @@ use tessellate_wire::GroupId;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::{Header, Kind};
 
-use crate::{await_key, count_events, cut_from_peers, meter, move_to, request_from, team};
+use crate::{await_key, count_events, cut_from_peers, move_to, request_from, team};
 
 /// What the device sends from now on under a key that the group's present members have.
 fn count_readable(world: &mut World, device: Dev, group: GroupId) -> Rc<Cell<usize>> {
@@ -19,7 +19,7 @@ fn count_readable(world: &mut World, device: Dev, group: GroupId) -> Rc<Cell<usi
     let is_readable = move |header: &Header| {
         matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Presence) && header.epoch <= epoch
     };
-    meter(world, move |packet| match request_from(packet, device) {
+    world.meter_or_none(move |packet| match request_from(packet, device) {
         Some(Request::Submit { records, .. }) => {
             records.iter().filter_map(Header::of).filter(is_readable).count()
         }

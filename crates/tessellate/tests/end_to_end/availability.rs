@@ -54,7 +54,6 @@ fn without_a_majority_edits_are_saved_and_changes_wait() {
 }
 
 #[test]
-#[should_panic(expected = "forbidden")]
 fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does_not() {
     let mut relays = Relays::start();
     let [alice, bob, former, viewer, stranger] =

@@ -121,6 +121,15 @@ impl Session {
             _ => {}
         }
         for id in self.client.boards_with_refused_work().unwrap_or_default() {
+            // A group that the device has founded goes out whole if relays take the device in after all.
+            if self
+                .client
+                .group(id.group)
+                .info()?
+                .is_none_or(|info| info.status != tessellate_sdk::Status::Creating)
+            {
+                self.client.refuse_if_uninvited(id)?;
+            }
             output::note(format!(
                 "note: some of this device's edits or attachments were refused; `board export {id}` still \
                  shows the edits, and `board discard` erases them"
