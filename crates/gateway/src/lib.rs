@@ -299,10 +299,11 @@ impl Gateway {
                 }
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
-            (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => {
+            (Stage::Ready { .. }, ToRelay::StandBy { in_use, rank }) => {
                 self.leave_owners(cx, id);
-                self.standbys.insert(cx, &mut self.sessions, id, in_use);
+                self.standbys.insert(cx, &mut self.sessions, id, in_use, rank);
             }
+            (Stage::Ready { .. }, ToRelay::Warned) => self.standbys.note_leaving(id, cx.now()),
             (Stage::Ready { .. }, ToRelay::Hurry) => {
                 self.standbys.remove(id);
                 if session.subscribed.is_empty() && !self.lobby.holds(id) {

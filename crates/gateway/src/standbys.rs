@@ -12,7 +12,7 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, RelayId, RelaySet, Time, encode};
 
 use super::sessions::Sessions;
-use super::timers::{PULSE, WATCH_LASTS};
+use super::timers::{PULSE, ROOM_MADE_AFTER, WATCH_LASTS};
 use crate::SessionId;
 use crate::context::Context;
 
@@ -21,11 +21,19 @@ use crate::context::Context;
 const MISSED_PULSES: u32 = 5;
 /// Honest devices name a few gateways of each relay.
 const MAX_WATCHED: usize = 128;
+/// Of a calm node's connections. The rest is for a neighbour's devices that have no standby here.
+const ROOM_PERCENT: usize = 68;
+/// Each costs another relay a handshake.
+const ASKED_TO_LEAVE_PER_TICK: usize = 20;
 
 #[derive(Default)]
 pub struct Standbys {
-    /// With the gateway that each device uses, if that is watched.
-    open: IndexMap<SessionId, Option<NodeId>, MapHasher>,
+    open: IndexMap<SessionId, Standby, MapHasher>,
+    /// Those that have a rank, and have not been asked to leave.
+    ranked: BTreeSet<(u8, SessionId)>,
+    /// How many have been.
+    leaving: usize,
+    troubled_at: Option<Time>,
     watched: BTreeMap<NodeId, Watched>,
     /// The nodes that watch this one, and when each last said so.
     watchers: BTreeMap<NodeId, Time>,
@@ -34,8 +42,15 @@ pub struct Standbys {
     crowds: RelaySet,
     /// Those that get their pong when this node next hears from another relay.
     unanswered: BTreeSet<SessionId>,
-    /// The last session to stand by, and when.
+    /// The last session that a device has left, and when.
     newest: Option<(SessionId, Time)>,
+}
+
+struct Standby {
+    /// The gateway that its device uses, if that is watched.
+    in_use: Option<NodeId>,
+    /// Devices of release 0.7 have none.
+    rank: Option<u8>,
 }
 
 #[derive(Default)]
@@ -55,12 +70,20 @@ enum Hearing {
 }
 
 impl Standbys {
-    pub fn insert(&mut self, cx: &mut Context, sessions: &mut Sessions, id: SessionId, in_use: NodeId) {
+    pub fn insert(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: SessionId,
+        in_use: NodeId,
+        rank: Option<u8>,
+    ) {
         self.remove(id);
-        self.newest = Some((id, cx.now()));
+        self.note_leaving(id, cx.now());
         let has_room = self.watched.len() < MAX_WATCHED || self.watched.contains_key(&in_use);
         let is_watched = has_room && in_use.relay != cx.id.relay && cx.federation.node(in_use).is_some();
-        self.open.insert(id, is_watched.then_some(in_use));
+        self.open.insert(id, Standby { in_use: is_watched.then_some(in_use), rank });
+        self.ranked.extend(rank.map(|rank| (rank, id)));
         if is_watched {
             let watched = self.watched.entry(in_use).or_default();
             watched.standbys += 1;
@@ -72,8 +95,14 @@ impl Standbys {
         }
     }
 
+    pub fn note_leaving(&mut self, id: SessionId, now: Time) {
+        self.newest = Some((id, now));
+    }
+
     pub fn remove(&mut self, id: SessionId) {
-        let watched = self.open.swap_remove(&id).flatten().and_then(|node| self.watched.get_mut(&node));
+        let Some(Standby { in_use, rank }) = self.open.swap_remove(&id) else { return };
+        self.leaving -= usize::from(rank.is_some_and(|rank| !self.ranked.remove(&(rank, id))));
+        let watched = in_use.and_then(|node| self.watched.get_mut(&node));
         watched.into_iter().for_each(|watched| watched.standbys -= 1);
     }
 
@@ -113,9 +142,30 @@ impl Standbys {
 
     pub fn tick(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         self.watchers.retain(|_, asked_at| cx.now() - *asked_at < WATCH_LASTS);
-        self.watched.retain(|_, watched| watched.standbys > 0);
-        self.watched.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Watch));
+        // A standby may still come for a peer whose devices have all moved here.
+        self.watched.retain(|node, watched| {
+            watched.standbys > 0 || watched.hearing == Hearing::Silent && cx.peers.get(*node).is_some()
+        });
+        self.in_use().for_each(|node| cx.send(node, Lane::Control, &PeerMessage::Watch));
         cx.id.relay.others().for_each(|relay| self.weigh_crowd(cx, sessions, relay));
+        self.make_room(cx, sessions);
+    }
+
+    /// The members of a team have one rank, so they stay or go together.
+    fn make_room(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        if !cx.health.is_ready() || cx.peers.iter().any(|(_, peer)| !peer.is_up) {
+            self.troubled_at = Some(cx.now());
+        }
+        if self.troubled_at.is_some_and(|at| cx.now() - at < ROOM_MADE_AFTER) {
+            return;
+        }
+        let room = cx.limits.sessions.saturating_mul(ROOM_PERCENT) / 100;
+        let excess = sessions.len().saturating_sub(self.leaving + room).min(ASKED_TO_LEAVE_PER_TICK);
+        let asked: Vec<_> = std::iter::from_fn(|| self.ranked.pop_last()).take(excess).collect();
+        let Some(&(lowest, _)) = asked.last() else { return };
+        self.leaving += asked.len();
+        let from_rank = self.ranked.last().map_or(0, |(rank, _)| rank.saturating_add(1).min(lowest));
+        tell(cx, sessions, Pace::Lazy, &ToDevice::NoRoom { from_rank }, asked.into_iter().map(|(_, id)| id));
     }
 
     /// Tells a relay's devices beforehand if its failure would bring more of them than this node can serve.
@@ -128,13 +178,18 @@ impl Standbys {
             self.crowds.remove(relay);
         } else if load > room && !self.crowds.contains(relay) {
             self.crowds.insert(relay);
-            let crowd = self.open.iter().filter(|(_, in_use)| in_use.is_some_and(|node| node.relay == relay));
+            let crowd =
+                self.open.iter().filter(|(_, one)| one.in_use.is_some_and(|node| node.relay == relay));
             tell(cx, sessions, Pace::Lazy, &ToDevice::Crowded, crowd.map(|(id, _)| *id));
         }
     }
 
+    fn in_use(&self) -> impl Iterator<Item = NodeId> {
+        self.watched.iter().filter(|(_, watched)| watched.standbys > 0).map(|(node, _)| *node)
+    }
+
     pub fn deadline(&self) -> Option<Time> {
-        (!self.watched.is_empty() || !self.watchers.is_empty()).then_some(self.next_pulse)
+        (self.in_use().next().is_some() || !self.watchers.is_empty()).then_some(self.next_pulse)
     }
 
     /// Sends this node's pulse and looks for the others', if it is time.
@@ -149,7 +204,7 @@ impl Standbys {
             *missed = missed.saturating_add(1);
             if *missed >= MISSED_PULSES && can_take_over(cx, node) {
                 *hearing = Hearing::Silent;
-                let standbys = self.open.iter().filter(|(_, in_use)| **in_use == Some(node));
+                let standbys = self.open.iter().filter(|(_, one)| one.in_use == Some(node));
                 warn(cx, sessions, node, standbys.map(|(id, _)| *id));
             }
         }

@@ -35,3 +35,6 @@ pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 pub const PULSE: Duration = Duration::from_millis(33);
 /// After such a node last asked: it gets no more pulses.
 pub const WATCH_LASTS: Duration = Duration::from_secs(30);
+/// After a node or a peer of it was last in trouble: standbys beyond its room are asked to leave. Until then a crowd
+/// may only be passing through.
+pub const ROOM_MADE_AFTER: Duration = Duration::from_secs(40);

@@ -1,11 +1,12 @@
 //! What relays send that concerns the link itself, and connections that end.
 
+use std::time::Duration;
+
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, ToDevice, ToRelay};
 use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Shards, Time};
 
 use super::Link;
-use super::backoff::Backoff;
 use super::connection::{Connection, Stage};
 use super::timers::{
     CALM_AFTER, CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN, Slowest, WORD_HOLDS_FOR,
@@ -51,8 +52,10 @@ impl Link {
         if is_network_new {
             connection.least_round_trip = connection.round_trip;
         }
-        let (relay, round_trip, least) =
-            (connection.node.relay, connection.round_trip, connection.least_round_trip);
+        let Connection { node, round_trip, least_round_trip: least, .. } = *connection;
+        let relay = node.relay;
+        self.note_reach(id, now, rng);
+        self.gateways.note_answer(node);
         if round_trip < GIVE_UP_AFTER {
             self.outlasted = 0;
         }
@@ -71,9 +74,6 @@ impl Link {
             };
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
-            if self.relays.latency(relay).is_some_and(|least| round_trip <= least + SLACK) {
-                self.backoff = Backoff::default();
-            }
             self.hear(earlier, now, rng);
         }
         self.relays.nearest_first() != order
@@ -85,8 +85,43 @@ impl Link {
         // A relay that has come back is named only once it is ready.
         word.busy = word.busy.iter().filter(|relay| earlier.reachable.contains(*relay)).collect();
         word.reachable = reachable;
+        self.note_reach(id, now, rng);
         if self.is_session(id) {
             self.hear(Some(earlier), now, rng);
+        }
+    }
+
+    fn note_reach(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+        if let Some(node) =
+            self.connection(id).filter(|one| one.reach() > Condition::Ready).map(|one| one.node)
+        {
+            self.gateways.shunned.note_trouble(node, now, rng);
+        }
+    }
+
+    /// The node is too slow for the device. It still serves, so the session stays until another relay has answered.
+    pub fn handle_elsewhere(&mut self, id: ConnectionId, span: Duration, now: Time) {
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
+            session.unwanted_until = now + GIVE_UP_AFTER;
+            self.gateways.shunned.note_sent_away(session.connection.node, span, now);
+        }
+    }
+
+    /// The node takes no new devices for now, and the connection has ended.
+    pub fn handle_turned_away(&mut self, id: ConnectionId, retry: Duration, now: Time, rng: &mut Rng) {
+        if let Some(node) = self.node_of(id) {
+            self.forget(id, now, rng);
+            self.gateways.shunned.note_turned_away(node, retry, now, rng);
+        }
+    }
+
+    /// The node has said goodbye.
+    pub fn handle_dismissal(&mut self, id: ConnectionId, refusal: &Refusal, now: Time, rng: &mut Rng) {
+        if let Refusal::Later { retry_ms } = *refusal {
+            self.outputs.push_back(Output::Close { connection: id });
+            self.handle_turned_away(id, Duration::from_millis(retry_ms.into()), now, rng);
+        } else {
+            self.close(id, now, rng);
         }
     }
 
@@ -119,6 +154,7 @@ impl Link {
         if self.candidates.iter().any(|one| one.id == id && one.stage == Stage::Dialled) {
             self.backoff.note_refusal();
         }
+        self.node_of(id).into_iter().for_each(|node| self.gateways.note_failure(node));
         self.forget(id, now, rng);
     }
 
@@ -131,7 +167,6 @@ impl Link {
         self.consultant.take_if(|consultant| consultant.id == id);
         self.former.take_if(|(former, _)| former.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
-        self.gateways.note_failure(node);
         let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);
         self.lost = session.as_ref().map(|_| (node.relay, now)).or(self.lost);
         // A session may have broken by itself, so the first time its relay is still the first to try.
@@ -140,8 +175,9 @@ impl Link {
         }
     }
 
-    pub fn close(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+    pub(super) fn close(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
         self.outputs.push_back(Output::Close { connection: id });
+        self.node_of(id).into_iter().for_each(|node| self.gateways.note_failure(node));
         self.forget(id, now, rng);
     }
 
@@ -149,6 +185,7 @@ impl Link {
     pub(super) fn hear(&mut self, earlier: Option<Pong>, now: Time, rng: &mut Rng) {
         let (Some(own), Some(word)) = (self.relay(), self.word()) else { return };
         self.relays.hear(own, &word, earlier);
+        self.review_backoff(now);
         if word.busy.iter().any(|relay| relay != own) {
             self.other_busy_at = Some(now);
         }
@@ -167,7 +204,8 @@ impl Link {
         word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);
         self.is_cut_off &= self.in_use().is_some_and(|one| one.reach() != Condition::Ready);
         // Others miss the last relay too, so its silence was a failure and no sign of load.
-        if self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)).is_some() {
+        if let Some((lost, _)) = self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)) {
+            self.gateways.shunned.pardon(lost);
             self.slowest_pong = Slowest::default();
         }
     }

@@ -1,12 +1,14 @@
-//! Dialling ever more rarely while no relay answers promptly.
+//! Dialling ever more rarely until a relay has really served the device.
 //!
-//! The networks of all five may be full. Handshakes would then keep them full, long after the load had gone.
+//! The networks of all five may be full. Handshakes would then keep them full, long after the load had gone. A node
+//! that is too busy to serve still answers pings and finds peers between two fits, so neither ends the backoff.
 
 use std::time::Duration;
 
 use tessellate_wire::{Rng, Time};
 
-use super::timers::{GIVE_UP_AFTER, LONGEST_BACKOFF};
+use super::Link;
+use super::timers::{CALM_AFTER, GIVE_UP_AFTER, LONGEST_BACKOFF, SLACK};
 use crate::agenda::jittered;
 
 /// The pause is this part of the time that the trouble has lasted, so it adds no more than that to an outage.
@@ -18,12 +20,46 @@ pub(super) struct Backoff {
     first_at: Option<Time>,
     last_at: Time,
     pause: Duration,
+    /// Since when the device has been served without trouble.
+    served_since: Option<Time>,
+}
+
+impl Link {
+    /// Pauses last as long as the backoff, whatever relays say meanwhile.
+    pub(super) fn review_backoff(&mut self, now: Time) {
+        if self.backoff.ends_if_served().is_some_and(|at| at <= now) {
+            self.backoff = Backoff::default();
+        }
+        if self.backoff.has_begun() {
+            if self.is_in_trouble(now) {
+                // A moment without trouble is no time to dial a standby, or a nearer relay.
+                self.calm_at = self.calm_at.max(now + CALM_AFTER);
+            }
+            self.backoff.served_since = self.is_served(now).then(|| self.backoff.served_since.unwrap_or(now));
+        } else {
+            self.relays.unpause_promising();
+        }
+    }
+
+    fn is_served(&self, now: Time) -> bool {
+        let Some(session) = self.session.as_ref().filter(|_| !self.is_in_trouble(now)) else { return false };
+        let own = &session.connection;
+        let is_prompt =
+            self.relays.latency(own.node.relay).is_some_and(|least| own.round_trip <= least + SLACK);
+        // A device whose edits are saved has no cause to ping.
+        session.saved_promptly_at > Some(self.backoff.last_at)
+            || session.is_answered && own.word.is_some() && is_prompt && !own.says_it_is_busy()
+    }
 }
 
 impl Backoff {
     pub fn note_dial(&mut self, now: Time, rng: &mut Rng) {
         let lasted = (now - *self.first_at.get_or_insert(now)).saturating_sub(GIVE_UP_AFTER);
         (self.last_at, self.pause) = (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF), rng));
+    }
+
+    pub fn ends_if_served(&self) -> Option<Time> {
+        self.served_since.map(|since| since + CALM_AFTER)
     }
 
     pub fn has_begun(&self) -> bool {

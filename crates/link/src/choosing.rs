@@ -26,19 +26,27 @@ impl Link {
             let Some(dead) = self.all().find(|one| self.expiry(one, now).is_some_and(|at| at <= now)) else {
                 break;
             };
-            let (id, relay) = (dead.id, dead.node.relay);
+            let (id, node, relay) = (dead.id, dead.node, dead.node.relay);
+            let is_unfinished = dead.stage > Stage::Dialled && dead.least_round_trip.is_zero();
             self.outlasted += u32::from(self.is_oldest(dead));
+            if is_unfinished {
+                self.gateways.shunned.note_trouble(node, now, rng);
+            }
             self.close(id, now, rng);
             if !self.relays.has_missed(relay) {
                 self.relays.pause(relay, now, rng);
             }
         }
-        if self.undo_false_alarm(now, rng) || self.fail_over(now, rng) {
+        self.review_gateways(federation);
+        if self.undo_false_alarm(federation, now, rng) || self.fail_over(federation, now, rng) {
             self.swapped_at = Some(now);
             return true;
         }
+        if self.session.is_some() && self.kept_until().is_some_and(|until| until <= now) {
+            self.give_up_kept_session();
+        }
+        self.review_backoff(now);
         self.review(now, rng);
-        self.gateways.review(federation, self.in_use().map(|connection| connection.node));
         self.review_detour(now);
         self.tend_standby(now, rng);
         let current = self.current(now);
@@ -52,7 +60,10 @@ impl Link {
         });
         if let Some(index) = best {
             let connection = self.candidates.remove(index);
-            self.adopt(connection, now, rng);
+            if self.relay() == Some(connection.node.relay) && !self.is_in_trouble(now) {
+                self.swapped_at = Some(now);
+            }
+            self.adopt(connection, federation, now, rng);
         }
         best.is_some()
     }
@@ -66,12 +77,11 @@ impl Link {
                 && one.word.is_some()
                 && one.reach() == Condition::Ready
         };
-        if let Some((index, own)) =
-            self.candidates.iter().position(is_standby).zip(self.in_use().map(|own| own.node))
+        if let Some(index) = self.candidates.iter().position(is_standby)
             && !self.is_in_trouble(now)
         {
             let connection = self.candidates.remove(index);
-            self.stand_by(connection, own);
+            self.stand_by(connection, now);
         }
         let mut spent = Vec::new();
         // While the session is overdue, any candidate may yet say that it misses that relay too.
@@ -79,9 +89,15 @@ impl Link {
         for candidate in self.candidates.iter().filter(|_| !is_undecided) {
             let node = candidate.node;
             if let Some(shown) = self.shown_by(candidate, now).filter(|_| candidate.word.is_some()) {
+                if candidate.says_it_is_busy() || candidate.reach() > Condition::Ready {
+                    self.relays.note_unfit(node.relay);
+                }
                 // One that was only too far has been measured now, and is not dialled again for that reason.
                 if shown.condition > Condition::Ready || self.is_worth_dialling(node.relay, now) {
                     self.relays.pause(node.relay, now, rng);
+                }
+                if candidate.says_it_is_busy() {
+                    self.gateways.shunned.note_busy(node, now, rng);
                 }
                 self.gateways.note_miss(node);
             } else if self.is_worth_dialling(node.relay, now) || Some(node) == self.gateways.better {
@@ -92,7 +108,8 @@ impl Link {
         self.close_candidates(|candidate| spent.contains(&candidate.id));
         while let Some((_, relay)) = self.next_dial(now).filter(|(at, _)| *at <= now) {
             let better = self.gateways.better.filter(|better| better.relay == relay && !self.is_network_new);
-            match better.or_else(|| self.gateways.next_to_try(federation, relay)) {
+            let beside = self.gateways.beside(relay).filter(|_| !self.may_replace_session(relay, now));
+            match better.or(beside).or_else(|| self.gateways.next_to_try(federation, relay, now)) {
                 Some(node) => {
                     if self.is_in_trouble(now) {
                         self.backoff.note_dial(now, rng);
@@ -133,8 +150,10 @@ impl Link {
             [self.overdue_at(now), Some(session.settles_at), Some(self.review_at), self.relays.visit_ends()]
                 .into_iter()
                 .chain(avoided)
+                .chain(self.gateways.shunned.ends().map(Some))
+                .chain([self.backoff.ends_if_served(), self.kept_until()])
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
-                .chain([self.consultant_due(now), self.save_awaited_until(now)])
+                .chain([self.consultant_due(now), self.save_awaited_until(now), self.follows_until(now)])
         });
         let lapses = self.candidates.iter().map(|one| self.usual_expiry(one, now));
         let changes = changes.chain(lapses).flatten().filter(|at| now < *at);
@@ -171,7 +190,11 @@ impl Link {
             true => Condition::Impaired,
             false => Condition::Ready,
         });
-        let standing = self.relays.standing(session.connection.node.relay, condition, now);
+        // The relay's other gateways depend on the same busy owner.
+        let own = session.connection.node;
+        let is_shunned = self.relays.was_busy(own.relay, now) && self.gateways.best(own.relay) != Some(own);
+        let condition = if is_shunned { condition.max(Condition::Avoided) } else { condition };
+        let standing = self.relays.standing(own.relay, condition, now);
         // A round trip that has not been timed is no reason to look for a nearer relay.
         let is_timed = session.connection.word.is_some();
         Some(Standing { latency: if is_timed { standing.latency } else { Duration::ZERO }, ..standing })
@@ -197,7 +220,12 @@ impl Link {
         self.current(now).is_none_or(|current| best.is_clear_gain_over(&current))
     }
 
-    pub(super) fn is_worth_dialling(&self, relay: RelayId, now: Time) -> bool {
+    fn is_worth_dialling(&self, relay: RelayId, now: Time) -> bool {
+        self.may_replace_session(relay, now)
+            || self.standby_relay(now) == Some(relay) && !self.is_in_trouble(now)
+    }
+
+    pub(super) fn may_replace_session(&self, relay: RelayId, now: Time) -> bool {
         let (Some(session), Some(current)) = (&self.session, self.current(now)) else { return true };
         if relay == session.connection.node.relay {
             // The old socket may be all that is dead.
@@ -206,9 +234,13 @@ impl Link {
         // A relay that fails the device must not also talk it out of leaving.
         let wants_opinion = self.is_overdue(now) && self.candidates.iter().all(|one| one.word.is_none());
         let is_trusted = current.condition <= Condition::Impaired && !session.is_stuck(now) && !wants_opinion;
-        let hearsay = self.relays.hearsay(relay).filter(|_| is_trusted);
+        // A gateway knows only whether the nodes of its own cell are busy.
+        let is_of_cell = self.gateways.best(relay) == self.gateways.beside(relay);
+        let hearsay = self.relays.hearsay(relay).filter(|said| is_of_cell || *said > Condition::Impaired);
+        // To trade one busy node for another only adds to the load of both.
+        let is_load = session.connection.reach() == Condition::Ready && self.relays.was_busy(relay, now);
+        let hearsay = hearsay.max(is_load.then_some(Condition::Impaired)).filter(|_| is_trusted);
         self.may_be_gain(relay, hearsay.unwrap_or(Condition::Ready), now)
-            || current.condition == Condition::Ready && self.standby_relay(now) == Some(relay)
     }
 
     /// Which relay to dial next, and when.
@@ -216,6 +248,10 @@ impl Link {
         let condition = self.current(now).map_or(Condition::Silent, |current| current.condition);
         let (start, longest_pause) = match condition {
             Condition::Ready if self.hopefuls(now).next().is_some() => return None,
+            Condition::Ready if let Some(relay) = self.follows_until(now).and(self.standby_relay(now)) => {
+                let free_at = self.relays.free_at(relay, FIRST_REVIEW * 2);
+                return Some((free_at.max(self.token_at(TOKENS / 4, now)), relay));
+            }
             Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
             _ => {
                 let overdue = self
@@ -236,8 +272,12 @@ impl Link {
                 .into_iter()
                 .filter(|relay| !is_dialled(*relay) && self.is_worth_dialling(*relay, now))
         };
-        let free_at =
-            |relay| self.relays.free_at(relay, longest_pause.unwrap_or(FIRST_REVIEW * 2)).max(start);
+        let open_at = |relay| match condition == Condition::Ready && self.may_replace_session(relay, now) {
+            true => self.gateways.best_open_at(relay),
+            false => self.gateways.open_at(relay),
+        };
+        let longest_pause = longest_pause.unwrap_or(FIRST_REVIEW * 2);
+        let free_at = |relay| self.relays.free_at(relay, longest_pause).max(open_at(relay)).max(start);
         let to_gateway = self.gateways.move_at().filter(|_| condition == Condition::Ready).zip(self.relay());
         let to_gateway = to_gateway.map(|(at, own)| (at.max(start), own));
         let Some(at) = wanted().map(free_at).min() else { return to_gateway };
@@ -350,6 +390,16 @@ impl Link {
         }
     }
 
+    fn review_gateways(&mut self, federation: &Federation) {
+        // A new map puts a crowd's standbys in the wrong place at once.
+        if self.gateways.review(federation, self.in_use().map(|own| own.node)) && self.standby.is_some() {
+            self.standby_at = None;
+        }
+        for relay in RelayId::ALL {
+            self.relays.set_busy_until(relay, self.gateways.best_busy_until(relay));
+        }
+    }
+
     pub(super) fn open(&mut self, node: NodeId, now: Time) -> Connection {
         self.connections += 1;
         let id = ConnectionId(self.connections);
@@ -357,12 +407,19 @@ impl Link {
         Connection::new(id, node, now)
     }
 
-    pub(super) fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
+    pub(super) fn adopt(
+        &mut self,
+        mut connection: Connection,
+        federation: &Federation,
+        now: Time,
+        rng: &mut Rng,
+    ) {
         let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
         let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
         if self.session.is_some() || has_failed_over || self.was_in_use(now) {
             connection.send(&ToRelay::Hurry, &mut self.outputs);
         }
+        connection.watches = None;
         let mut session = Session::new(connection, now);
         let mut standby = self.standby.take_if(|standby| standby.node.relay != relay);
         if let Some(old) = self.session.take() {
@@ -373,6 +430,9 @@ impl Link {
                 self.gateways.note_failure(node);
             } else if old.is_stuck(now) || old.is_wrong(now) {
                 self.relays.strike(node.relay, old.is_wrong(now), now);
+            }
+            if was_overdue && !self.is_network_new || now < old.busy_until {
+                self.gateways.shunned.note_busy(node, now, rng);
             }
             self.lost = (was_overdue || old.is_stuck(now)).then_some((node.relay, now));
             if standby.is_none()
@@ -389,15 +449,16 @@ impl Link {
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
             session.settles_at = now + SETTLE_IN;
         }
-        let own = session.connection.node;
         (self.session, self.is_awaited) = (Some(session), false);
         self.close_candidates(|_| true);
         self.drop_standby();
-        standby.into_iter().for_each(|standby| self.stand_by(standby, own));
+        self.gateways.handle_session(relay);
+        self.review_gateways(federation);
+        self.review_detour(now);
+        standby.into_iter().for_each(|standby| self.stand_by(standby, now));
         self.drop_former();
         self.stop_consulting();
-        self.relays.unpause(relay);
-        self.gateways.handle_session(relay);
+        self.relays.note_promising(relay);
         (self.calm_at, self.reviews, self.review_at) =
             (now + CALM_AFTER, 0, now + jittered(FIRST_REVIEW, rng));
         self.hear(None, now, rng);

@@ -34,6 +34,10 @@ pub(super) struct Connection {
     pub word: Option<Pong>,
     /// With that it said that its network is full.
     pub is_congested: bool,
+    /// The gateway that it was last asked to watch, unless it has been the session since.
+    pub watches: Option<NodeId>,
+    /// The rank that it was told then.
+    pub rank: u8,
     /// At first, when it was dialled.
     pub heard_at: Time,
     pub pinged_at: Time,
@@ -54,6 +58,8 @@ impl Connection {
             release: None,
             word: None,
             is_congested: false,
+            watches: None,
+            rank: 0,
             heard_at: now,
             pinged_at: now,
             awaits_pong: false,
@@ -69,6 +75,11 @@ impl Connection {
             self.flush(outputs);
         }
         encode_into(message, &mut self.frame);
+    }
+
+    pub fn stand_by(&mut self, in_use: NodeId, rank: u8, outputs: &mut VecDeque<Output>) {
+        (self.watches, self.rank) = (Some(in_use), rank);
+        self.send(&ToRelay::StandBy { in_use, rank: Some(rank) }, outputs);
     }
 
     pub fn ping(&mut self, now: Time) {

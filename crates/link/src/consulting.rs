@@ -52,7 +52,7 @@ impl Link {
                 let free = || own.others().filter(|relay| self.may_consult_at(*relay) <= now);
                 let answering = free().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
                 let relay = answering.or_else(|| free().choose(rng));
-                let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay));
+                let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay, now));
                 self.consultant = node.map(|node| self.open(node, now));
             }
             None => {}
@@ -68,7 +68,8 @@ impl Link {
 
     /// A pause from before the question does not count, since the own relay may have brought it about.
     fn may_consult_at(&self, relay: RelayId) -> Time {
-        self.relays.pause_since(relay, self.consulted_at).unwrap_or(self.consulted_at)
+        let paused_until = self.relays.pause_since(relay, self.consulted_at).unwrap_or(self.consulted_at);
+        paused_until.max(self.gateways.open_at(relay))
     }
 
     pub(super) fn consulting_ends(&self) -> Option<Time> {

@@ -17,6 +17,7 @@ mod gateways;
 mod output;
 mod relays;
 mod session;
+mod shunning;
 mod slow_runs;
 mod spreading;
 mod standby;
@@ -40,8 +41,8 @@ use self::session::Session;
 pub use self::session::Trouble;
 use self::spreading::Spreading;
 use self::timers::{
-    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, SLACK, STEP_WITHIN, Slowest, TOKEN_EVERY,
-    WORD_HOLDS_FOR,
+    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, PING_WHEN_WATCHED, SLACK, STEP_WITHIN,
+    Slowest, TOKEN_EVERY, WORD_HOLDS_FOR,
 };
 
 /// The bucket's size. Optional dials may use only a quarter, so that some is left for a failover.
@@ -56,6 +57,8 @@ pub struct Link {
     standby: Option<Connection>,
     /// When to dial one.
     standby_at: Option<Time>,
+    /// The relay that the last review found better for it.
+    better_standby: Option<RelayId>,
     has_open_board: bool,
     spreading: Spreading,
     /// The session that was left on that relay's warning, until it answers or is given up.
@@ -244,12 +247,16 @@ impl Link {
 
     pub fn prefer(&mut self, relay: Option<RelayId>, now: Time) {
         (self.relays.preferred, self.calm_at, self.bucket) = (relay, now, Budget::default());
-        relay.into_iter().for_each(|relay| self.relays.pardon(relay, now));
+        if let Some(relay) = relay {
+            self.relays.pardon(relay, now);
+            self.gateways.shunned.pardon(relay);
+        }
     }
 
     /// Goes to that relay for a moment, even if it has let the device down.
     pub fn visit(&mut self, relay: RelayId, now: Time) {
         self.relays.visit(relay, now);
+        self.gateways.shunned.pardon(relay);
         self.calm_at = now;
     }
 
@@ -287,6 +294,7 @@ impl Link {
         for relay in RelayId::ALL {
             self.relays.unpause(relay);
             self.relays.mark_stale(relay);
+            self.gateways.shunned.pardon(relay);
         }
         (self.bucket, self.backoff, self.slowest_pong, self.gateways.failures) = Default::default();
         (self.is_network_new, self.calm_at) = (true, now + CALM_AFTER);
@@ -295,10 +303,13 @@ impl Link {
 
     /// Dropped if there is no session.
     pub fn send(&mut self, request: Request, now: Time) {
-        if !matches!(
-            request,
-            Request::Presence { .. } | Request::AskPresence { .. } | Request::Unsubscribe { .. }
-        ) {
+        let is_awaited = match request {
+            Request::Presence { .. } | Request::AskPresence { .. } | Request::Unsubscribe { .. } => false,
+            // Its answers wait for a frame to share, and so would draw a ping each time.
+            Request::AskWitnesses { is_routine: true, .. } => !self.is_watched(now),
+            _ => true,
+        };
+        if is_awaited {
             self.expect_answer(now);
         }
         self.send_message(&ToRelay::Request(request));
@@ -339,9 +350,13 @@ impl Link {
         if self.in_use().is_some_and(|one| took > one.least_round_trip + PING_AFTER + SLACK / 2) {
             self.report(Trouble::Slow, now);
         } else {
-            // A device that is served does not ping, so no pong would end the last trouble.
-            self.backoff = Backoff::default();
+            self.session.iter_mut().for_each(|session| session.saved_promptly_at = Some(now));
         }
+    }
+
+    /// A subscription has been answered.
+    pub fn note_answer(&mut self) {
+        self.session.iter_mut().for_each(|session| session.is_answered = true);
     }
 
     pub fn report(&mut self, trouble: Trouble, now: Time) {
@@ -451,14 +466,19 @@ impl Link {
         let is_editing = now - self.edited_at.unwrap_or_default().max(session.began) < 2 * IN_USE_FOR;
         // A device that is far from its relay is further still from the others, and must begin to move sooner.
         let move_takes = (5 * session.connection.least_round_trip).min(PING_IN_USE / 2);
-        let least_quiet = if is_editing { PING_IN_USE - move_takes } else { 2 * PING_IN_USE };
+        let least_quiet = match is_editing {
+            true => PING_IN_USE - move_takes,
+            false if self.is_watched(now) => PING_WHEN_WATCHED,
+            false => 2 * PING_IN_USE,
+        };
         let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(PING_AFTER));
         // Nobody tells a device when a relay stops being busy, or goes on being so.
         let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());
         let better_is_busy = (self.was_in_use(now) && self.is_better_relay_busy(now)).then_some(now);
         // Only a prompt pong ends a reader's backoff, and one that keeps getting records has no other cause to ping.
-        let has_backoff = (self.was_in_use(now) && self.backoff.has_begun())
-            .then_some(session.connection.pinged_at + CALM_AFTER);
+        let has_backoff =
+            (self.was_in_use(now) && self.backoff.has_begun() && self.backoff.ends_if_served().is_none())
+                .then_some(session.connection.pinged_at + CALM_AFTER);
         let poll = own_is_busy.into_iter().chain(better_is_busy).chain(has_backoff);
         Some(poll.map(|at| at.max(session.connection.pinged_at + PING_IN_USE)).fold(due, Time::min))
     }

@@ -42,6 +42,10 @@ struct Known {
     false_alarms: Strikes,
     /// What the relay in use says is wrong with this one.
     hearsay: Option<Condition>,
+    /// Until then the device takes its node for the board in focus to be busy.
+    busy_until: Time,
+    /// Something suggests that a dial would now succeed.
+    is_promising: bool,
     /// Dials in a row that came to nothing, and the wait after the last.
     misses: u32,
     pause: Range<Time>,
@@ -89,6 +93,14 @@ impl Relays {
         self.known[relay.index()].hearsay
     }
 
+    pub fn was_busy(&self, relay: RelayId, now: Time) -> bool {
+        now < self.known[relay.index()].busy_until
+    }
+
+    pub fn set_busy_until(&mut self, relay: RelayId, until: Time) {
+        self.known[relay.index()].busy_until = until;
+    }
+
     pub fn has_missed(&self, relay: RelayId) -> bool {
         self.known[relay.index()].misses > 0
     }
@@ -127,7 +139,8 @@ impl Relays {
 
     /// The standing of a relay that is not in use, and is no worse than `condition` otherwise.
     pub fn as_candidate(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
-        let past = if self.strikes(relay).is_avoided(now) { Condition::Avoided } else { Condition::Ready };
+        let is_avoided = self.strikes(relay).is_avoided(now) || self.was_busy(relay, now);
+        let past = if is_avoided { Condition::Avoided } else { Condition::Ready };
         self.standing(relay, condition.max(past), now)
     }
 
@@ -162,9 +175,7 @@ impl Relays {
             };
             let known = &mut self.known[relay.index()];
             known.hearsay = fault(word).filter(|_| has_majority);
-            if is_news || earlier.is_some_and(|earlier| fault(word) < fault(&earlier)) {
-                known.unpause();
-            }
+            known.is_promising |= is_news || earlier.is_some_and(|earlier| fault(word) < fault(&earlier));
         }
         self.bound_latencies(own, word);
     }
@@ -193,7 +204,21 @@ impl Relays {
         let is_busy = known.hearsay == Some(Condition::Impaired);
         let wait = if is_busy { WORD_HOLDS_FOR } else { doubled(FIRST_PAUSE, known.misses) };
         known.pause = now + up_to(FIRST_PAUSE / 2, rng)..now + jittered(wait, rng);
-        known.misses = known.misses.saturating_add(1);
+        (known.misses, known.is_promising) = (known.misses.saturating_add(1), false);
+    }
+
+    /// It has said that it cannot serve. That took a whole handshake, and will not have changed in a moment.
+    pub fn note_unfit(&mut self, relay: RelayId) {
+        let misses = &mut self.known[relay.index()].misses;
+        *misses = (*misses).max(2);
+    }
+
+    pub fn note_promising(&mut self, relay: RelayId) {
+        self.known[relay.index()].is_promising = true;
+    }
+
+    pub fn unpause_promising(&mut self) {
+        self.known.iter_mut().filter(|known| known.is_promising).for_each(Known::unpause);
     }
 
     pub fn unpause(&mut self, relay: RelayId) {
@@ -269,7 +294,7 @@ impl Known {
     }
 
     fn unpause(&mut self) {
-        (self.misses, self.pause) = Default::default();
+        (self.misses, self.pause, self.is_promising) = Default::default();
     }
 }
 

@@ -38,6 +38,9 @@ pub(super) struct Session {
     pub crowded_at: Option<Time>,
     /// The next pong decides whether that was because the relay is busy.
     pub was_slow: bool,
+    /// Whether a subscription has been answered.
+    pub is_answered: bool,
+    pub saved_promptly_at: Option<Time>,
     /// Being stuck counts only from here on.
     pub settles_at: Time,
     /// Until then, it is not left for being busy while its network is full.
@@ -46,6 +49,7 @@ pub(super) struct Session {
     pub excused_until: Time,
     /// When each complaint lapses.
     pub busy_until: Time,
+    pub unwanted_until: Time,
     pub stuck_until: Time,
     pub wrong_until: Time,
     restarts: u32,
@@ -62,10 +66,13 @@ impl Session {
             suspected_at: None,
             crowded_at: None,
             was_slow: false,
+            is_answered: false,
+            saved_promptly_at: None,
             settles_at: now,
             stays_until: Time::default(),
             excused_until: now,
             busy_until: now,
+            unwanted_until: now,
             stuck_until: now,
             wrong_until: now,
             restarts: 0,
@@ -107,7 +114,7 @@ impl Session {
         let is_staying = self.connection.is_congested && now < self.stays_until;
         self.connection.reach().max(if self.is_wrong(now) {
             Condition::Useless
-        } else if self.is_stuck(now) || now < self.busy_until && !is_staying {
+        } else if self.is_stuck(now) || now < self.unwanted_until || now < self.busy_until && !is_staying {
             Condition::Impaired
         } else {
             Condition::Ready

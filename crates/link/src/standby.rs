@@ -1,8 +1,7 @@
 //! A second connection, kept ready while a board is open, so that a failover needs no handshake.
 
 use tessellate_wire::chooser::{Condition, choose};
-use tessellate_wire::device::ToRelay;
-use tessellate_wire::{NodeId, RelayId, Rng, Time};
+use tessellate_wire::{RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
@@ -17,20 +16,48 @@ impl Link {
 
     /// Where a standby should be, if one is wanted and there is none in the right place.
     pub(super) fn standby_relay(&self, now: Time) -> Option<RelayId> {
-        let is_wanted = self.standby_at.is_some_and(|at| at <= now) && self.lacks_standby(now);
-        is_wanted.then(|| self.next_best(now)).flatten()
+        let is_due = self.standby_at.is_some_and(|at| at <= now) || self.follows_until(now).is_some();
+        // It would be left behind at once.
+        let is_about_to_move = self.gateways.move_at().is_some_and(|at| at < now + 2 * CALM_AFTER);
+        (is_due && !is_about_to_move && self.lacks_standby(now)).then(|| self.next_best(now)).flatten()
     }
 
     fn lacks_standby(&self, now: Time) -> bool {
-        self.standby.is_none() || self.is_standby_misplaced(now)
+        self.standby.as_ref().is_none_or(|standby| self.is_out_of_cell(standby))
+            || self.better_standby.is_some_and(|better| self.next_best(now) == Some(better))
+            || self.is_standby_misplaced(now)
     }
 
-    /// Keeps a connection to a relay that is no gain.
-    pub(super) fn stand_by(&mut self, mut connection: Connection, own: NodeId) {
-        connection.send(&ToRelay::StandBy { in_use: own }, &mut self.outputs);
+    fn is_out_of_cell(&self, standby: &Connection) -> bool {
+        self.gateways.beside(standby.node.relay).is_some_and(|right| right != standby.node)
+    }
+
+    /// The session has just changed gateway, and the standby is being replaced by one in the new cell. Until then it
+    /// goes on watching the last gateway, since it would need a trunk of its own to watch this one.
+    pub(super) fn follows_until(&self, now: Time) -> Option<Time> {
+        let (session, standby) = self.session.as_ref().zip(self.standby.as_ref())?;
+        let (own, watched, until) = (session.connection.node, standby.watches?, session.began + CALM_AFTER);
+        (watched.relay == own.relay && watched != own && self.is_out_of_cell(standby) && now < until)
+            .then_some(until)
+    }
+
+    /// Keeps a connection to a relay that is no gain, in place of any other.
+    pub(super) fn stand_by(&mut self, connection: Connection, now: Time) {
         self.relays.unpause(connection.node.relay);
+        self.better_standby = None;
         self.outputs
             .extend(self.standby.replace(connection).map(|last| Output::Close { connection: last.id }));
+        self.brief_standby(now);
+    }
+
+    /// Tells the standby which gateway to watch.
+    fn brief_standby(&mut self, now: Time) {
+        let own = self.in_use().map(|own| own.node).filter(|_| self.follows_until(now).is_none());
+        if let Some((standby, own)) = self.standby.as_mut().zip(own)
+            && (standby.watches, standby.rank) != (Some(own), self.spreading.rank)
+        {
+            standby.stand_by(own, self.spreading.rank, &mut self.outputs);
+        }
     }
 
     /// Makes the standby a candidate once its relay would be dialled.
@@ -44,14 +71,15 @@ impl Link {
             // Devices that need one at the same moment must not all dial then, nor when its relay comes back.
             self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
+        self.brief_standby(now);
         // The standby would always win the race against a relay that the device is to visit.
         let is_called_elsewhere =
             self.relays.visited(now).is_some_and(|it| self.relay().is_some_and(|own| own != it));
         let may_be_gain = |standby: &Connection| {
-            self.next_dial(now).is_some_and(|(at, relay)| at <= now && relay == standby.node.relay)
-                || self.is_in_trouble(now)
-                    && !is_called_elsewhere
-                    && self.is_worth_dialling(standby.node.relay, now)
+            let is_next =
+                || self.next_dial(now).is_some_and(|(at, it)| at <= now && it == standby.node.relay);
+            self.may_replace_session(standby.node.relay, now)
+                && (self.is_in_trouble(now) && !is_called_elsewhere || is_next())
         };
         if self.standby.as_ref().is_some_and(may_be_gain) {
             let mut connection = self.standby.take().expect("checked above");
@@ -70,15 +98,16 @@ impl Link {
         self.standby.as_ref().filter(|one| !one.awaits_pong).map(|one| one.pinged_at + PING_WHEN_IDLE)
     }
 
-    /// The best relay may have been away when the standby was dialled.
+    /// The best relay may have been away when the standby was dialled, or have had no room.
     pub(super) fn review_standby(&mut self, now: Time) {
         let standing = |relay| self.relays.as_candidate(relay, Condition::Ready, now);
-        let both = self.next_best(now).zip(self.standby.as_ref());
-        if both
-            .is_some_and(|(best, standby)| standing(best).is_clear_gain_over(&standing(standby.node.relay)))
-        {
-            self.drop_standby();
-        }
+        let is_gain = |best: &RelayId| {
+            self.standby
+                .as_ref()
+                .is_some_and(|it| standing(*best).is_clear_gain_over(&standing(it.node.relay)))
+        };
+        self.better_standby = self.next_best(now).filter(is_gain);
+        self.standby_at = self.standby_at.filter(|_| self.better_standby.is_none());
     }
 
     pub(super) fn drop_standby(&mut self) {
@@ -93,13 +122,16 @@ impl Link {
             word.reachable.contains(*relay)
                 && !word.busy.contains(*relay)
                 && !self.relays.strikes(*relay).is_avoided(now)
+                && self.gateways.shunned.get(self.gateways.beside(*relay)).until <= now
         };
-        let standing = |relay| {
-            let is_barred = self.relays.has_missed(relay) && word.reachable.contains(relay);
-            let condition = if is_barred { Condition::Silent } else { Condition::Ready };
-            (relay, self.relays.standing(relay, condition, now))
+        let fault = |relay: &RelayId| {
+            let is_barred = self.relays.has_missed(*relay) && word.reachable.contains(*relay);
+            (is_barred, self.spreading.shortfall(*relay, now))
         };
+        let own = self.relay()?;
+        let least = own.others().map(|relay| fault(&relay)).min()?;
+        let standing = |relay| (relay, self.relays.standing(relay, Condition::Ready, now));
         // While that one is away none takes its place, since all its standbys would dial the relay that has its devices.
-        choose(None, self.relay()?.others().map(standing)).filter(is_sound)
+        choose(None, own.others().filter(|relay| fault(relay) == least).map(standing)).filter(is_sound)
     }
 }

@@ -9,6 +9,9 @@ use tessellate_wire::chooser::Penalty;
 pub const PING_AFTER: Duration = Duration::from_millis(500);
 /// Silence with a board in use, or this long with the relay's last word in need of an update: a ping goes out.
 pub const PING_IN_USE: Duration = Duration::from_millis(1500);
+/// The same for a viewer whose standby watches its gateway. A ping could then show only that the device's own path has
+/// failed.
+pub const PING_WHEN_WATCHED: Duration = Duration::from_secs(15);
 /// The silence before a ping grows to this as the last use recedes.
 pub const PING_WHEN_IDLE: Duration = Duration::from_secs(45);
 /// An answer is late when it takes this much longer than the round trip explains. A late pong makes a relay silent.
@@ -21,7 +24,8 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 pub const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// After a dial, however long no relay has answered promptly: a device in use may dial any relay again.
 pub const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
-/// After a move, or while bulk is in transit: the device may look for a nearer relay or gateway.
+/// After a move, or while bulk is in transit: the device may look for a nearer relay or gateway. After this long
+/// without trouble, a device that has been served ends its backoff.
 pub const CALM_AFTER: Duration = Duration::from_secs(3);
 /// After a failover: being stuck counts against the new relay, which had a crowd to take in. Also the length of a
 /// visit, and the time in which a slow answer is half forgotten.
@@ -34,8 +38,14 @@ pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
 pub const CROWD_SPREAD: Duration = Duration::from_secs(25);
-/// After a standby's relay said that it lacks room: the device stands by at the nearest neighbour again.
+/// After a standby's relay said that it lacks room: the device may stand by there again.
 pub const SPREAD_FOR: Duration = Duration::from_secs(3600);
+/// After a node was found busy: the device may go back to it. It doubles each time.
+pub const FIRST_SHUN: Duration = Duration::from_secs(4);
+/// After a node has sent the device away, whatever time it named: the same.
+pub const LONGEST_SHUN: Duration = Duration::from_secs(60);
+/// After a node was last shunned: it starts afresh.
+pub const SHUN_REMEMBERED: Duration = Duration::from_secs(300);
 /// The bucket gains one handshake or resend.
 pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -11,9 +12,10 @@ use tessellate_device::{ConnectionId, Output, StoreError, membership};
 use tessellate_wire::admission::AdmissionToken;
 use tessellate_wire::{Time, UserId};
 use tokio::time::Sleep;
+use tokio_tungstenite::tungstenite::Error as SocketError;
 
 use crate::event::Event;
-use crate::link::{Link, Received};
+use crate::link::{Link, Received, retry_after};
 use crate::options::Observer;
 use crate::shared::{Shared, State, clock, instant};
 use crate::tokens::Tokens;
@@ -43,6 +45,7 @@ enum Input {
     Step(ConnectionId),
     Frame(ConnectionId, Bytes),
     Closed(ConnectionId),
+    TurnedAway(ConnectionId, Duration),
     Synced,
     Token(Option<Box<AdmissionToken>>),
     Alarm,
@@ -61,7 +64,7 @@ impl Driver {
             token_wanted: None,
             links: Vec::new(),
             syncing: None,
-            timer: Box::pin(tokio::time::sleep(std::time::Duration::ZERO)),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm: None,
             inputs: Vec::new(),
             events: Vec::new(),
@@ -148,6 +151,7 @@ impl Driver {
                 Input::Step(connection) => state.device.handle_progress(connection),
                 Input::Frame(connection, frame) => state.device.handle_frame(connection, &frame),
                 Input::Closed(connection) => state.device.handle_closed(connection),
+                Input::TurnedAway(connection, retry) => state.device.handle_turned_away(connection, retry),
                 Input::Synced => state.device.handle_synced(),
                 Input::Token(token) => state.device.offer_token(token.map(|token| *token)),
                 Input::Alarm => {}
@@ -247,8 +251,10 @@ fn tell_listeners(state: &mut State, event: &Event) {
 }
 
 /// Returns `false`, for "do not keep the link".
-fn report_closed(inputs: &mut Vec<Input>, connection: ConnectionId, error: &dyn std::error::Error) -> bool {
+fn report_closed(inputs: &mut Vec<Input>, connection: ConnectionId, error: &SocketError) -> bool {
     tracing::debug!(connection = connection.0, %error, "connection ended");
-    inputs.push(Input::Closed(connection));
+    inputs.push(
+        retry_after(error).map_or(Input::Closed(connection), |retry| Input::TurnedAway(connection, retry)),
+    );
     false
 }

@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tessellate_trust::tls::{self, Pinned};
 use tessellate_wire::limits::{CHASE_AFTER, CHASED_BY_DEVICE, MAX_FRAME_BYTES};
-use tessellate_wire::{Federation, NodeId};
+use tessellate_wire::{Federation, NodeId, turning_away};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsConnector;
@@ -19,6 +20,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
+use tokio_util::io::InspectReader;
 
 /// Small, because it is held by every idle device and cleared before every read.
 const READ_BUFFER_BYTES: usize = 2048;
@@ -56,6 +58,16 @@ pub(crate) enum Received {
     /// The node has answered a step of the handshakes.
     Step,
     Frame(Bytes),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node takes no new devices for {0:?}")]
+struct TurnedAway(Duration);
+
+/// When to come back, if the link has ended because the node said so in place of a handshake.
+pub(crate) fn retry_after(error: &SocketError) -> Option<Duration> {
+    let SocketError::Io(error) = error else { return None };
+    error.get_ref()?.downcast_ref().map(|TurnedAway(retry)| *retry)
 }
 
 impl Link {
@@ -138,7 +150,14 @@ async fn connect(
 
 async fn secure(socket: Box<dyn Socket>, relay: Pinned, url: String) -> Result<Phase, SocketError> {
     let name = tls::SERVER_NAME.try_into().expect("a valid name");
-    let tls = TlsConnector::from(tls::client_config(relay)).connect(name, socket).await?;
+    let retry = Arc::new(OnceLock::new());
+    let told = retry.clone();
+    let socket: Box<dyn Socket> = Box::new(InspectReader::new(socket, move |bytes| {
+        _ = told.get_or_init(|| turning_away::parse(bytes))
+    }));
+    let tls = TlsConnector::from(tls::client_config(relay)).connect(name, socket).await.map_err(|error| {
+        retry.get().copied().flatten().map_or(error, |retry| io::Error::other(TurnedAway(retry)))
+    })?;
     Ok(Phase::Dialling(upgrade(tls, url).boxed()))
 }
 
@@ -159,6 +178,20 @@ mod tests {
     use tokio_rustls::TlsAcceptor;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_refusal_in_place_of_a_handshake_says_when_to_come_back() {
+        let (key, retry) =
+            (SecretKey::generate(&mut rand::SeedableRng::seed_from_u64(7)), Duration::from_secs(4));
+        for (answer, expected) in [(turning_away::answer(retry), Some(retry)), ("no TLS at all".into(), None)]
+        {
+            let (near, mut far) = tokio::io::duplex(4096);
+            tokio::io::AsyncWriteExt::write_all(&mut far, answer.as_bytes()).await.unwrap();
+            let error =
+                secure(Box::new(near), key.public().into(), "wss://relay/".into()).await.err().unwrap();
+            assert_eq!(retry_after(&error), expected);
+        }
+    }
 
     #[tokio::test]
     async fn a_device_chases_a_few_writes_after_each_chaser_from_the_relay() {

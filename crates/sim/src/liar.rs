@@ -147,7 +147,7 @@ impl Liar {
                 let lies = [EpochPeerMessage::Assents { group, assents }, EpochPeerMessage::Vote(vote)];
                 Fate::Replace(lies.map(|lie| reply(Message::Peer(PeerMessage::Epoch(lie)))).into())
             }
-            &Message::ToRelay(ToRelay::StandBy { in_use }) if self.tells(Lie::CryWolf) => {
+            &Message::ToRelay(ToRelay::StandBy { in_use, .. }) if self.tells(Lie::CryWolf) => {
                 Fate::Replace(vec![packet.clone(), reply(Message::ToDevice(ToDevice::Unheard(in_use)))])
             }
             Message::Peer(PeerMessage::Epoch(_)) if is_deaf => Fate::Drop,

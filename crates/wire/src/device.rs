@@ -52,7 +52,13 @@ pub enum ToRelay {
     /// requests here are void. [`ToRelay::Hurry`] makes it a session again.
     StandBy {
         in_use: NodeId,
+        /// A node that has too many standbys sends [`ToDevice::NoRoom`] to those with the highest.
+        #[serde(default)]
+        rank: Option<u8>,
     },
+    /// The device has moved to its standby, which misses this gateway. Its subscriptions here stand, and it comes back
+    /// if the ping that follows is answered promptly. That pong waits until the gateway has heard from another relay.
+    Warned,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -383,6 +389,10 @@ pub enum ToDevice {
     /// leave this node alone for so long.
     Elsewhere {
         for_ms: u32,
+    },
+    /// To a standby: those of this rank and above should move to another relay. The connection stays until then.
+    NoRoom {
+        from_rank: u8,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]

@@ -27,14 +27,18 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
+const KEPT_SESSIONS: Feature = Feature { number: 1, name: "kept-sessions", scope: Scope::Link };
 
 impl Features {
     pub const NONE: Features = Features(0);
     /// The fixes of release 0.7 that change what relays store or vote on.
     pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
+
+    /// A gateway knows [`ToRelay::Warned`](crate::device::ToRelay::Warned).
+    pub const KEPT_SESSIONS: Features = Features::one(KEPT_SESSIONS.number);
 
     /// A number that no feature can have gives the empty set.
     pub const fn one(number: u8) -> Features {

@@ -265,6 +265,13 @@ impl<D: Document> Board<D> {
         }
     }
 
+    /// See [`Feed::level_heads`].
+    pub fn level_heads(&mut self) -> Option<Heads> {
+        #[cfg(feature = "light")]
+        self.tally.finish_skimming(&mut self.feed);
+        self.feed.level_heads().filter(|_| self.takes_pages && (self.is_synced || self.stays_synced()))
+    }
+
     /// It syncs again after a failover, and nothing has gone wrong that the app should know of.
     fn stays_synced(&self) -> bool {
         self.is_resumed && !self.witnesses.has_doubts() && !self.is_outdated

@@ -1,13 +1,14 @@
 //! What arrives from relays, and which part of the device each message is for.
 
+use std::time::Duration;
+
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
-use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::objection::Retained;
+use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::shorthand::Short;
@@ -19,6 +20,7 @@ use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
 use crate::membership::Status;
 use crate::reading::mailbox::Mailbox;
+use crate::reading::subscriptions::Offered;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 
@@ -34,7 +36,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// `is_assembled` says that they came in parts.
-    fn handle_messages(&mut self, connection: ConnectionId, encoded: &[u8], is_assembled: bool) {
+    pub(super) fn handle_messages(&mut self, connection: ConnectionId, encoded: &[u8], is_assembled: bool) {
         for message in messages::<ToDevice>(encoded) {
             let context = &mut self.core.context;
             let Some(node) = context.link.node_of(connection).filter(|_| !self.has_failed) else { return };
@@ -65,12 +67,13 @@ impl<S: Store, D: Document> Device<S, D> {
             };
             let message = message.unwrap_or_else(|error| ToDevice::Goodbye(Refusal::Malformed(error.0)));
             if let Some(refusal) = dismissal(&message) {
-                context.link.close(connection, context.clock.now, &mut context.rng);
+                context.link.handle_dismissal(connection, &refusal, context.clock.now, &mut context.rng);
                 if refusal == Refusal::NotAdmitted {
                     self.renewal.handle_refusal();
                 }
                 return context.emit(Event::Dismissed { node, refusal });
             }
+            let is_aside = self.aside.as_ref().is_some_and(|aside| aside.connection == connection);
             let reached = context.link.reachable().len();
             match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
@@ -96,7 +99,15 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Unheard(silent) => {
                     context.link.handle_unheard(connection, silent, context.clock.now)
                 }
-                ToDevice::Crowded if !context.link.is_session(connection) => {
+                ToDevice::Elsewhere { for_ms } if !is_aside => context.link.handle_elsewhere(
+                    connection,
+                    Duration::from_millis(for_ms.into()),
+                    context.clock.now,
+                ),
+                ToDevice::NoRoom { from_rank } => {
+                    context.link.handle_no_room(connection, from_rank, context.clock.now)
+                }
+                ToDevice::Crowded if !is_aside && !context.link.is_session(connection) => {
                     context.link.handle_crowded_standby(connection, context.clock.now)
                 }
                 ToDevice::Took(took) if !context.link.is_session(connection) => {
@@ -105,6 +116,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
                 ToDevice::Map(map) => context.follow_map(*map),
+                message if is_aside => self.hold_back(&message),
                 ToDevice::Witness(witness)
                     if !context.link.is_session(connection) && witness.relay == node.relay =>
                 {
@@ -146,6 +158,12 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.handle_closed(connection, context.clock.now, &mut context.rng);
     }
 
+    /// In place of [`Device::handle_closed`], if the node has refused the handshake and named a time to come back.
+    pub fn handle_turned_away(&mut self, connection: ConnectionId, retry: Duration) {
+        let context = &mut self.core.context;
+        context.link.handle_turned_away(connection, retry, context.clock.now, &mut context.rng);
+    }
+
     fn handle_challenge(&mut self, connection: ConnectionId, node: NodeId, challenge: u128) {
         let (context, identity) = (&mut self.core.context, self.core.membership.identity());
         let hello = || {
@@ -161,15 +179,8 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.handle_challenge(connection, hello, context.clock.now);
     }
 
-    pub(super) fn begin_session(&mut self) {
-        let context = &mut self.core.context;
-        context.carrier.begin_session(&context.link);
-        self.shorthand = Default::default();
-        self.restart(&Shards::all());
-    }
-
     /// Nothing that was asked about these shards will be answered.
-    fn restart(&mut self, shards: &Shards) {
+    pub(super) fn restart(&mut self, shards: &Shards) {
         let (context, is_void) = (&mut self.core.context, |topic: &Topic| shards.contains(&topic.shard().0));
         context.carrier.restart(shards);
         context.held.retain(|(_, request)| !is_void(&request.topic()));
@@ -214,8 +225,9 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             None => self.mailboxes.get(&topic)?.is_resuming().then_some((topic, None)),
         };
-        let (single, dormant) =
+        let (mut single, mut dormant) =
             self.subscriptions.restart(&mut self.core.context, shards, is_handover, if_idle);
+        self.spare_subscriptions(&mut single, &mut dormant);
         single.into_iter().for_each(|topic| self.subscribe_if_due(topic));
         self.subscriptions.dormant.ask(&mut self.core.context, dormant);
     }
@@ -232,12 +244,12 @@ impl<S: Store, D: Document> Device<S, D> {
                         .into_iter()
                         .for_each(|it| it.feed.await_page(&mut core.context));
                 }
-                self.handle_heads(topic, epoch, heads, trimmed, snapshots, retained);
+                self.handle_heads(topic, epoch, heads, Offered { trimmed, snapshots, retained });
             }
             ToDevice::Unchanged(digests) => {
                 for digest in digests {
                     if let Some(((topic, epoch), heads)) = self.subscriptions.dormant.take_unchanged(digest) {
-                        self.handle_heads(topic, epoch, heads, Heads::new(), Records::default(), None);
+                        self.handle_heads(topic, epoch, heads, Offered::default());
                     }
                 }
             }
@@ -333,6 +345,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Congested
             | ToDevice::Elsewhere { .. }
             | ToDevice::Goodbye(_)
+            | ToDevice::NoRoom { .. }
             | ToDevice::Part(_)
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)
@@ -369,17 +382,12 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    fn handle_heads(
-        &mut self,
-        topic: Topic,
-        epoch: Option<u64>,
-        heads: Heads,
-        trimmed: Heads,
-        snapshots: Records,
-        retained: Option<Box<Retained>>,
-    ) {
+    pub(super) fn handle_heads(&mut self, topic: Topic, epoch: Option<u64>, heads: Heads, offered: Offered) {
         let core = &mut self.core;
         self.subscriptions.handle_heads(topic, &heads);
+        self.subscriptions.note_offered(topic, &offered);
+        let Offered { trimmed, snapshots, retained } = offered;
+        core.context.link.note_answer();
         core.context.agenda.touch(topic);
         if let Topic::Group(group) = topic {
             core.membership.handle_relay_epoch(&mut core.context, group, epoch);

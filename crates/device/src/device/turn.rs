@@ -136,6 +136,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.note_federation();
             self.begin_session();
         }
+        self.review_aside();
         // The app hears of a session before it hears that a board has synced in it.
         self.report_connectivity();
         has_moved

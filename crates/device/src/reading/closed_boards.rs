@@ -4,7 +4,7 @@
 
 use rand::seq::IteratorRandom;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{BoardId, Time, Topic};
+use tessellate_wire::{BoardId, RelaySet, Time, Topic};
 
 use super::holdings::{Answer, Question};
 use super::timers::DELIVERY_WITHIN;
@@ -22,6 +22,8 @@ pub(crate) struct ClosedBoards {
     question: Option<(BoardId, Question)>,
     /// Until when another relay may answer it, if none has.
     awaited_until: Option<Time>,
+    /// The relays that it has been put to.
+    asked: RelaySet,
     next_question: Option<Time>,
 }
 
@@ -50,9 +52,15 @@ impl ClosedBoards {
         }
         let reachable = core.context.reachable();
         let is_time = self.next_question.is_some() && reachable.len() >= MAJORITY;
+        let others = || own.others().filter(|relay| reachable.contains(*relay));
         if self.awaited_until.take().is_some() {
-            if is_time && self.question.is_some_and(|(board, _)| is_member(&board)) {
-                core.context.report_stuck();
+            match self.question.filter(|(board, _)| is_time && is_member(board)) {
+                // The one that was asked may be the liar.
+                Some((board, _)) if self.asked.len() == 1 => {
+                    self.ask(&mut core.context, board, others().collect())
+                }
+                Some(_) => core.context.report_stuck(),
+                None => {}
             }
             return self.advance(core, subscriptions);
         }
@@ -65,14 +73,17 @@ impl ClosedBoards {
         let context = &mut core.context;
         self.next_question = Some(now + context.config.idle_check_every / self.round_size.max(1));
         if let Some(board) = next {
-            // One answer will do, but one relay may be the liar.
-            let others = own.others().filter(|relay| reachable.contains(*relay));
-            let relays = others.sample(&mut context.rng, MAJORITY - 1).into_iter().collect();
-            let question = context.new_question();
-            context.ask(Topic::Board(board), question, relays, true);
-            self.question = Some((board, question));
-            self.awaited_until = Some(now + context.patience(2 * DELIVERY_WITHIN));
+            let relays = others().choose(&mut context.rng).into_iter().collect();
+            self.ask(context, board, relays);
         }
         self.awaited_until.or(self.next_question)
+    }
+
+    /// One answer will do.
+    fn ask<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, relays: RelaySet) {
+        let question = context.new_question();
+        context.ask(Topic::Board(board), question, relays, true);
+        (self.question, self.asked) = (Some((board, question)), relays);
+        self.awaited_until = Some(context.now() + context.patience(2 * DELIVERY_WITHIN));
     }
 }

@@ -2,7 +2,7 @@
 
 pub mod closed_boards;
 pub mod cursor;
-mod dormant;
+pub mod dormant;
 pub mod exchange;
 pub mod feed;
 pub mod holdings;

@@ -32,7 +32,7 @@ impl Servers {
                     .into_iter()
                     .for_each(|session| session.owners.retain(|shard, _| !shards.contains(&shard.0)));
             }
-            (Message::ToRelay(ToRelay::Hurry), Place::Device(device), Place::Node(gateway)) => {
+            (Message::ToRelay(ToRelay::StandBy { .. }), Place::Device(device), Place::Node(gateway)) => {
                 let session = self.0.get_mut(&gateway).and_then(|sessions| sessions.get_mut(&device));
                 session.into_iter().for_each(|session| session.owners.clear());
             }

@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_device::Event;
+use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{ToDevice, ToRelay};
-use tessellate_wire::{GroupId, NodeId, RelayId};
+use tessellate_wire::{Features, GroupId, NodeId, RelayId};
 
 use crate::office::Fault;
-use crate::{await_key, cut_from_peers, meter, relay_of};
+use crate::{await_key, count_events, cut_from_peers, meter, relay_of, subscribed_by};
 
 /// In Washington and Frankfurt, each with a standby at the other's relay. Their board has long been open and untouched.
 pub fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
@@ -21,7 +23,7 @@ pub fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
     (world, [ann, bob], group)
 }
 
-fn time_to_see(world: &mut World, author: Dev, viewer: Dev, group: GroupId) -> Duration {
+pub fn time_to_see(world: &mut World, author: Dev, viewer: Dev, group: GroupId) -> Duration {
     let (began, key) = (world.now(), world.now().0.to_string());
     world.set(author, group, &key, "1");
     await_key(world, viewer, group, &key);
@@ -152,4 +154,136 @@ fn only_the_devices_of_the_silent_node_are_moved() {
     assert_eq!(moves.get(), 0);
     world.pause(own);
     assert!(time_to_see(&mut world, bob, ann, group) < ms(450));
+}
+
+#[test]
+fn a_viewer_whose_gateway_is_watched_does_not_ping_in_every_lull() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(6));
+    let pings = meter(&mut world, move |packet| {
+        usize::from(packet.from == ann.into() && packet.message == Message::ToRelay(ToRelay::Ping))
+    });
+    for _ in 0..18 {
+        time_to_see(&mut world, bob, ann, group);
+        world.run_for(Duration::from_secs(10));
+    }
+    // One in 45 s on each connection.
+    assert!(pings.get() <= 10, "{} pings", pings.get());
+    time_to_see(&mut world, bob, ann, group);
+    world.cut(ann, relay(0));
+    assert!(time_to_see(&mut world, bob, ann, group) < Duration::from_secs(17));
+}
+
+/// The topics that Ann subscribes to at this relay from now on.
+fn count_subscriptions(world: &mut World, ann: Dev, seat: usize) -> Rc<Cell<usize>> {
+    meter(world, move |packet| {
+        subscribed_by(packet, ann).filter(|_| packet.to.relay() == Some(relay(seat))).count()
+    })
+}
+
+/// With a second group, whose board only Bob has open.
+fn pair_in_many_groups(setup: Setup) -> (World, [Dev; 2], [GroupId; 2]) {
+    let (mut world, [ann, bob], open) = pair(setup);
+    let closed = world.group_of(bob, &[ann]);
+    world.close(ann, closed);
+    world.closed_groups(ann, 8);
+    world.run_for(Duration::from_secs(40));
+    (world, [ann, bob], [open, closed])
+}
+
+#[test]
+fn a_false_alarm_costs_no_subscription_at_the_relay_that_was_slow() {
+    for (seed, stall_ms) in (0..).zip([330, 400, 470, 540]) {
+        let setup = Setup { owners: [1 + seed as usize % 2 * 2; 5], ..Setup::new(seed) };
+        let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(setup);
+        time_to_see(&mut world, bob, ann, open);
+        world.run_for(ms(1000));
+        let moves = meter(&mut world, move |packet| {
+            usize::from(packet.from == ann.into() && packet.message == Message::ToRelay(ToRelay::Hurry))
+        });
+        let [at_own, at_standby] = [0, 1].map(|seat| count_subscriptions(&mut world, ann, seat));
+        let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
+        let news = count_events(&world, ann, is_news);
+
+        world.pause(relay(0));
+        world.set(bob, closed, "meanwhile", "1");
+        for step in 0..10 {
+            world.set(bob, open, &format!("during {step}"), "1");
+            world.run_for(ms(stall_ms / 10));
+        }
+        world.resume(relay(0));
+        for _ in 0..10 {
+            assert!(time_to_see(&mut world, bob, ann, open) < ms(250));
+        }
+        world.run_for(Duration::from_secs(3));
+        assert_eq!((moves.get(), at_own.get(), at_standby.get()), (2, 0, 1), "after {stall_ms} ms");
+        assert_eq!(count_events(&world, ann, is_news), news + 1);
+        assert!(world.device(ann).board_status(open.first_board()).is_synced);
+        assert!(time_to_see(&mut world, ann, bob, open) < ms(150));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_device_that_stays_with_its_standby_takes_its_closed_boards_along() {
+    let (mut world, [ann, bob], [_, closed]) = pair_in_many_groups(Setup::new(7));
+    let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
+    let news = count_events(&world, ann, is_news);
+    world.pause(relay(0));
+    world.set(bob, closed, "meanwhile", "1");
+    assert!(world.run_within(ms(1200), |world| count_events(world, ann, is_news) > news));
+}
+
+#[test]
+fn boards_that_are_opened_or_closed_during_a_false_alarm_are_so_afterwards() {
+    let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(8));
+    world.pause(relay(0));
+    world.run_until("she has moved", |world| relay_of(world, ann) == Some(relay(1)));
+    world.close(ann, open);
+    world.open(ann, closed);
+    world.run_for(ms(150));
+    world.resume(relay(0));
+    assert!(world.run_within(ms(200), |world| relay_of(world, ann) == Some(relay(0))));
+    world.run_for(ms(500));
+    let records = meter(&mut world, move |packet| {
+        usize::from(matches!(crate::message_to(packet, ann), Some(ToDevice::Run { .. } | ToDevice::Short(_))))
+    });
+    world.set(bob, open, "unwanted", "1");
+    assert!(time_to_see(&mut world, bob, ann, closed) < ms(150));
+    assert_eq!(records.get(), 1);
+    world.settle();
+}
+
+#[test]
+fn a_removal_that_is_committed_during_a_false_alarm_is_not_missed() {
+    for seed in 0..4 {
+        let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(seed));
+        world.change(bob, closed, Change::Remove { user: world.user(ann) });
+        world.run_for(ms(60 * seed));
+        world.pause(relay(0));
+        world.run_for(ms(500));
+        world.resume(relay(0));
+        assert!(world.run_within(Duration::from_secs(3), |world| !world.is_member(ann, closed)));
+        assert!(time_to_see(&mut world, bob, ann, open) < ms(250));
+        world.settle();
+    }
+}
+
+/// Release 0.7 drops the subscriptions.
+#[test]
+fn after_a_false_alarm_a_device_subscribes_again_at_a_gateway_that_keeps_nothing() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(9));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Release(release)) = &mut packet.message {
+            release.features = Features::SAFEGUARDS;
+        }
+        assert_ne!(packet.message, Message::ToRelay(ToRelay::Warned));
+        Fate::Deliver
+    });
+    world.reset_connections(ann);
+    world.run_for(Duration::from_secs(40));
+    let subscriptions = count_subscriptions(&mut world, ann, 0);
+    cry_wolf(&mut world, ann, group);
+    assert!(time_to_see(&mut world, bob, ann, group) < ms(150));
+    world.run_for(ms(500));
+    assert_eq!((relay_of(&world, ann), subscriptions.get()), (Some(relay(0)), 3));
 }

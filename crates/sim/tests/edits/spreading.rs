@@ -1,7 +1,7 @@
 //! Where a relay's devices go when they are too many for its nearest neighbour.
 
-use tessellate_sim::{Dev, Setup, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_sim::{Dev, Message, Setup, World, ms, relay};
+use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId};
 
 use crate::{await_key, message_to, relay_of};
@@ -81,4 +81,61 @@ fn standbys_that_have_spread_come_to_rest() {
     });
     work(&mut world, &teams, 100);
     assert_eq!(dials.get(), 0);
+}
+
+/// Twenty pairs, four in each region. Each relay has eight devices of its own, and room for nine standbys.
+fn full_federation(seed: u64) -> (World, Vec<Team>) {
+    let mut setup = Setup::new(seed);
+    setup.limits.sessions = 26;
+    let mut world = World::with(setup);
+    let mut teams = Vec::new();
+    for _ in 0..4 {
+        let devices: [Dev; 10] = world.add_users();
+        let pairs = (0..5).map(|region| [devices[region], devices[5 + region]]);
+        teams.extend(pairs.map(|pair| (pair, world.group_of(pair[0], &pair[1..]))));
+    }
+    work(&mut world, &teams, 150);
+    (world, teams)
+}
+
+fn connections(world: &World) -> Vec<usize> {
+    world.nodes().into_iter().map(|node| world.status(node).unwrap().sessions).collect()
+}
+
+#[test]
+fn standbys_leave_a_relay_that_has_no_room_and_come_to_rest_where_there_is_some() {
+    for seed in 0..3 {
+        let (mut world, teams) = full_federation(seed);
+        let held = connections(&world);
+        assert!(held.iter().all(|it| *it <= 26 * 7 / 10) && held.iter().sum::<usize>() == 80, "{held:?}");
+        let dials =
+            meter(&mut world, |it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
+        work(&mut world, &teams, 100);
+        assert_eq!(dials.get(), 0);
+
+        world.kill(relay(1));
+        // Too short for a handshake.
+        world.run_for(ms(50));
+        let moved = [0, 1].map(|nth| places(&world, &teams, nth));
+        let is_together = |nth: &usize| moved[0][*nth] == moved[1][*nth];
+        assert!((0..teams.len()).filter(is_together).count() + 1 >= teams.len(), "{moved:?}");
+        work(&mut world, &teams, 30);
+        let later = places(&world, &teams, 0);
+        assert!((0..teams.len()).filter(is_together).all(|nth| later[nth] == moved[0][nth]), "{later:?}");
+    }
+}
+
+#[test]
+fn where_no_relay_has_room_devices_keep_a_standby_and_stop_looking() {
+    let mut setup = Setup::new(3);
+    setup.limits.sessions = 24;
+    let mut world = World::with(setup);
+    let devices: [Dev; 45] = world.add_users();
+    let teams: Vec<Team> = devices.map(|one| ([one; 2], world.group_of(one, &[]))).into();
+    work(&mut world, &teams, 400);
+    let dials =
+        meter(&mut world, |it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
+    work(&mut world, &teams, 100);
+    let held = connections(&world);
+    assert!(held.iter().sum::<usize>() >= 88 && dials.get() <= 10, "{held:?} after {} dials", dials.get());
 }

@@ -1,0 +1,77 @@
+//! The single nodes that have lately let the device down.
+//!
+//! A slow node looks well again once its devices have left, and its relay's other cells never knew. So only the devices
+//! can keep each other from all coming back.
+
+use std::time::Duration;
+
+use tessellate_wire::{NodeId, RelayId, Rng, Time};
+
+use super::timers::{FIRST_SHUN, LONGEST_SHUN, SETTLE_IN, SHUN_REMEMBERED};
+use crate::agenda::{doubled, jittered};
+
+#[derive(Default)]
+pub(super) struct Shunned(Vec<(NodeId, Shun)>);
+
+#[derive(Default, Clone, Copy)]
+pub(super) struct Shun {
+    /// Until then it is not dialled at all.
+    pub closed_until: Time,
+    /// Until then its relay is avoided for the boards of its cell.
+    pub busy_until: Time,
+    /// Until then its relay's other gateways are tried first. The other two end no later.
+    pub until: Time,
+    times_busy: u32,
+}
+
+impl Shunned {
+    pub fn get(&self, node: Option<NodeId>) -> Shun {
+        self.0.iter().find(|(it, _)| Some(*it) == node).map(|(_, shun)| *shun).unwrap_or_default()
+    }
+
+    pub fn at(&self, relay: RelayId) -> impl Iterator<Item = Shun> {
+        self.0.iter().filter(move |(node, _)| node.relay == relay).map(|(_, shun)| *shun)
+    }
+
+    /// When each next matters less.
+    pub fn ends(&self) -> impl Iterator<Item = Time> {
+        self.0.iter().flat_map(|(_, shun)| [shun.closed_until, shun.busy_until, shun.until])
+    }
+
+    /// It has no majority, or left a handshake unfinished.
+    pub fn note_trouble(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
+        self.change(node, now, |shun| shun.until = shun.until.max(now + jittered(SETTLE_IN, rng)));
+    }
+
+    pub fn note_busy(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
+        self.change(node, now, |shun| {
+            if shun.busy_until <= now {
+                shun.busy_until = now + jittered(doubled(FIRST_SHUN, shun.times_busy), rng);
+                shun.times_busy = shun.times_busy.saturating_add(1);
+            }
+        });
+    }
+
+    pub fn note_sent_away(&mut self, node: NodeId, span: Duration, now: Time) {
+        self.change(node, now, |shun| shun.busy_until = shun.busy_until.max(now + span.min(LONGEST_SHUN)));
+    }
+
+    pub fn note_turned_away(&mut self, node: NodeId, retry: Duration, now: Time, rng: &mut Rng) {
+        self.change(node, now, |shun| shun.closed_until = now + jittered(retry.min(LONGEST_SHUN / 2), rng));
+    }
+
+    /// Only what the nodes have asked for themselves stands.
+    pub fn pardon(&mut self, relay: RelayId) {
+        for (_, shun) in self.0.iter_mut().filter(|(node, _)| node.relay == relay) {
+            *shun = Shun { closed_until: shun.closed_until, until: shun.closed_until, ..Shun::default() };
+        }
+    }
+
+    fn change(&mut self, node: NodeId, now: Time, change: impl FnOnce(&mut Shun)) {
+        self.0.retain(|(_, shun)| now < shun.until + SHUN_REMEMBERED);
+        let mut shun = self.0.extract_if(.., |(it, _)| *it == node).next().map(|it| it.1).unwrap_or_default();
+        change(&mut shun);
+        shun.until = shun.until.max(shun.busy_until).max(shun.closed_until);
+        self.0.push((node, shun));
+    }
+}
