@@ -22,6 +22,7 @@ pub(super) struct Shun {
     /// Until then its relay's other gateways are tried first. The other two end no later.
     pub until: Time,
     times_busy: u32,
+    times_troubled: u32,
 }
 
 impl Shunned {
@@ -40,7 +41,11 @@ impl Shunned {
 
     /// It has no majority, or left a handshake unfinished.
     pub fn note_trouble(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
-        self.change(node, now, |shun| shun.until = shun.until.max(now + jittered(SETTLE_IN, rng)));
+        self.change(node, now, |shun| {
+            shun.times_troubled = (shun.times_troubled + u32::from(shun.until <= now)).min(4);
+            let wait = doubled(SETTLE_IN, shun.times_troubled.saturating_sub(1));
+            shun.until = shun.until.max(now + jittered(wait, rng));
+        });
     }
 
     pub fn note_busy(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
