@@ -20,6 +20,9 @@ impl Link {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
             (session.asked_at, session.suspected_at) = (None, None);
         }
+        if self.candidates.iter().any(|one| one.id == id && one.stage == Stage::Dialled) {
+            self.backoff.note_reached();
+        }
         if let Some(connection) = self.connection(id) {
             (connection.heard_at, connection.stage) = (now, connection.stage.max(Stage::Reached));
         }
@@ -74,6 +77,9 @@ impl Link {
             };
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
+            if self.relays.latency(relay).is_some_and(|least| round_trip <= least + SLACK) {
+                self.backoff.note_prompt_pong();
+            }
             self.hear(earlier, now, rng);
         }
         self.relays.nearest_first() != order
@@ -205,7 +211,7 @@ impl Link {
         self.is_cut_off &= self.in_use().is_some_and(|one| one.reach() != Condition::Ready);
         // Others miss the last relay too, so its silence was a failure and no sign of load.
         if let Some((lost, _)) = self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)) {
-            self.gateways.shunned.pardon(lost);
+            self.gateways.shunned.forget_busy(lost);
             self.slowest_pong = Slowest::default();
         }
     }

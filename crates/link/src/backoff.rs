@@ -17,11 +17,20 @@ const SHARE: u32 = 4;
 /// Of the dials that a device makes because it has no relay that serves it.
 #[derive(Default)]
 pub(super) struct Backoff {
-    first_at: Option<Time>,
-    last_at: Time,
-    pause: Duration,
+    /// Follows every dial, and lasts until a prompt pong.
+    unanswered: Pause,
+    /// Follows only a dial that has reached a node, and so has cost it something.
+    unserved: Pause,
+    has_reached: bool,
     /// Since when the device has been served without trouble.
     served_since: Option<Time>,
+}
+
+#[derive(Default)]
+struct Pause {
+    first_at: Option<Time>,
+    last_at: Time,
+    length: Duration,
 }
 
 impl Link {
@@ -47,15 +56,32 @@ impl Link {
         let is_prompt =
             self.relays.latency(own.node.relay).is_some_and(|least| own.round_trip <= least + SLACK);
         // A device whose edits are saved has no cause to ping.
-        session.saved_promptly_at > Some(self.backoff.last_at)
+        session.saved_promptly_at > Some(self.backoff.unserved.last_at)
             || session.is_answered && own.word.is_some() && is_prompt && !own.says_it_is_busy()
     }
 }
 
 impl Backoff {
     pub fn note_dial(&mut self, now: Time, rng: &mut Rng) {
-        let lasted = (now - *self.first_at.get_or_insert(now)).saturating_sub(GIVE_UP_AFTER);
-        (self.last_at, self.pause) = (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF), rng));
+        for pause in [&mut self.unanswered, &mut self.unserved] {
+            let lasted = (now - *pause.first_at.get_or_insert(now)).saturating_sub(GIVE_UP_AFTER);
+            (pause.last_at, pause.length) = (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF), rng));
+        }
+        self.has_reached = false;
+    }
+
+    pub fn note_reached(&mut self) {
+        self.has_reached = true;
+    }
+
+    /// The device's own path works, so it need not be slow to find out which relays are in reach.
+    pub fn note_prompt_pong(&mut self) {
+        self.unanswered = Pause::default();
+    }
+
+    /// A dial that is turned away at once has cost next to nothing.
+    pub fn note_refusal(&mut self) {
+        self.unanswered.length = Duration::ZERO;
     }
 
     pub fn ends_if_served(&self) -> Option<Time> {
@@ -63,15 +89,11 @@ impl Backoff {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.first_at.is_some()
-    }
-
-    /// A dial that is turned away at once has cost next to nothing.
-    pub fn note_refusal(&mut self) {
-        self.pause = Duration::ZERO;
+        self.unserved.first_at.is_some()
     }
 
     pub fn ends_at(&self, is_hurried: bool) -> Time {
-        self.last_at + if is_hurried { self.pause } else { 2 * self.pause }
+        let end = |pause: &Pause| pause.last_at + pause.length * if is_hurried { 1 } else { 2 };
+        end(&self.unanswered).max(if self.has_reached { end(&self.unserved) } else { Time(0) })
     }
 }

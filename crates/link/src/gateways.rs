@@ -81,10 +81,10 @@ impl Gateways {
 
     /// Once two nodes of a cell are in trouble, their devices' handshakes would bring down the other three.
     fn passed_over_until(&self, node: NodeId) -> Time {
-        let mut ends = self.best.map(|best| self.shunned.get(best).until);
+        let mut ends = self.best.map(|best| self.shunned.get(best).until());
         ends.sort_unstable();
         let for_cell = self.best.contains(&Some(node)).then_some(ends[RELAYS - 2]);
-        self.shunned.get(Some(node)).until.max(for_cell.unwrap_or_default())
+        self.shunned.get(Some(node)).until().max(for_cell.unwrap_or_default())
     }
 
     fn next_in_turn(&self, federation: &Federation, relay: RelayId) -> Option<NodeId> {

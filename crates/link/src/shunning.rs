@@ -19,10 +19,16 @@ pub(super) struct Shun {
     pub closed_until: Time,
     /// Until then its relay is avoided for the boards of its cell.
     pub busy_until: Time,
-    /// Until then its relay's other gateways are tried first. The other two end no later.
-    pub until: Time,
+    troubled_until: Time,
     times_busy: u32,
     times_troubled: u32,
+}
+
+impl Shun {
+    /// Until then its relay's other gateways are tried first.
+    pub fn until(&self) -> Time {
+        self.closed_until.max(self.busy_until).max(self.troubled_until)
+    }
 }
 
 impl Shunned {
@@ -36,15 +42,15 @@ impl Shunned {
 
     /// When each next matters less.
     pub fn ends(&self) -> impl Iterator<Item = Time> {
-        self.0.iter().flat_map(|(_, shun)| [shun.closed_until, shun.busy_until, shun.until])
+        self.0.iter().flat_map(|(_, shun)| [shun.closed_until, shun.busy_until, shun.troubled_until])
     }
 
     /// It has no majority, or left a handshake unfinished.
     pub fn note_trouble(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
         self.change(node, now, |shun| {
-            shun.times_troubled = (shun.times_troubled + u32::from(shun.until <= now)).min(4);
+            shun.times_troubled = (shun.times_troubled + u32::from(shun.troubled_until <= now)).min(4);
             let wait = doubled(SETTLE_IN, shun.times_troubled.saturating_sub(1));
-            shun.until = shun.until.max(now + jittered(wait, rng));
+            shun.troubled_until = shun.troubled_until.max(now + jittered(wait, rng));
         });
     }
 
@@ -68,15 +74,21 @@ impl Shunned {
     /// Only what the nodes have asked for themselves stands.
     pub fn pardon(&mut self, relay: RelayId) {
         for (_, shun) in self.0.iter_mut().filter(|(node, _)| node.relay == relay) {
-            *shun = Shun { closed_until: shun.closed_until, until: shun.closed_until, ..Shun::default() };
+            *shun = Shun { closed_until: shun.closed_until, ..Shun::default() };
+        }
+    }
+
+    /// The relay was out of reach, and not slow.
+    pub fn forget_busy(&mut self, relay: RelayId) {
+        for (_, shun) in self.0.iter_mut().filter(|(node, _)| node.relay == relay) {
+            (shun.busy_until, shun.times_busy) = Default::default();
         }
     }
 
     fn change(&mut self, node: NodeId, now: Time, change: impl FnOnce(&mut Shun)) {
-        self.0.retain(|(_, shun)| now < shun.until + SHUN_REMEMBERED);
+        self.0.retain(|(_, shun)| now < shun.until() + SHUN_REMEMBERED);
         let mut shun = self.0.extract_if(.., |(it, _)| *it == node).next().map(|it| it.1).unwrap_or_default();
         change(&mut shun);
-        shun.until = shun.until.max(shun.busy_until).max(shun.closed_until);
         self.0.push((node, shun));
     }
 }

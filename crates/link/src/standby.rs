@@ -122,7 +122,7 @@ impl Link {
             word.reachable.contains(*relay)
                 && !word.busy.contains(*relay)
                 && !self.relays.strikes(*relay).is_avoided(now)
-                && self.gateways.shunned.get(self.gateways.beside(*relay)).until <= now
+                && self.gateways.shunned.get(self.gateways.beside(*relay)).until() <= now
         };
         let fault = |relay: &RelayId| {
             let is_barred = self.relays.has_missed(*relay) && word.reachable.contains(*relay);

@@ -175,7 +175,7 @@ fn a_viewer_whose_gateway_is_watched_does_not_ping_in_every_lull() {
 
 /// The topics that Ann subscribes to at this relay from now on.
 fn count_subscriptions(world: &mut World, ann: Dev, seat: usize) -> Rc<Cell<usize>> {
-    meter(world, move |packet| {
+    world.meter_or_none(move |packet| {
         subscribed_by(packet, ann).filter(|_| packet.to.relay() == Some(relay(seat))).count()
     })
 }

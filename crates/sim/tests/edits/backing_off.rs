@@ -18,13 +18,12 @@ type Dials = Rc<RefCell<Vec<NodeId>>>;
 fn record_dials(world: &mut World, device: Dev) -> Dials {
     let dials = Dials::default();
     let seen = dials.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         if let (Some(ToDevice::Challenge { .. }), Place::Node(node)) =
             (message_to(packet, device), packet.from)
         {
             seen.borrow_mut().push(node);
         }
-        Fate::Deliver
     });
     dials
 }

@@ -67,7 +67,7 @@ fn count_greetings(world: &mut World, device: Dev) -> std::rc::Rc<std::cell::Cel
 fn switching_boards_sends_nothing_to_another_relays_other_cells() {
     for seed in 0..3 {
         let (mut world, [ann, _], boards) = two_cells(four_cells(seed));
-        let (crossing, greetings) = (meter(&mut world, crosses_cells), count_greetings(&mut world, ann));
+        let (crossing, greetings) = (world.meter_or_none(crosses_cells), count_greetings(&mut world, ann));
         for visit in 1..=4 {
             switch(&mut world, ann, boards[(visit + 1) % 2], boards[visit % 2]);
             world.run_for(Duration::from_secs(12));
@@ -128,7 +128,7 @@ fn a_change_of_gateway_asks_no_witness_about_mail_and_leaves_the_board_synced() 
     switch(&mut world, ann, first, second);
     let is_synced = |world: &World| world.device(ann).board_status(second.first_board()).is_synced;
     world.run_until("it is synced", |world| is_synced(world));
-    let about_mail = meter(&mut world, move |packet| {
+    let about_mail = world.meter_or_none(move |packet| {
         usize::from(
             matches!(request_from(packet, ann), Some(Request::Subscribe { topic, .. }) if topic.group().is_none()),
         )

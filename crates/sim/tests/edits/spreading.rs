@@ -109,7 +109,7 @@ fn standbys_leave_a_relay_that_has_no_room_and_come_to_rest_where_there_is_some(
         let held = connections(&world);
         assert!(held.iter().all(|it| *it <= 26 * 7 / 10) && held.iter().sum::<usize>() == 80, "{held:?}");
         let dials =
-            meter(&mut world, |it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
+            world.meter_or_none(|it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
         work(&mut world, &teams, 100);
         assert_eq!(dials.get(), 0);
 
@@ -134,7 +134,7 @@ fn where_no_relay_has_room_devices_keep_a_standby_and_stop_looking() {
     let teams: Vec<Team> = devices.map(|one| ([one; 2], world.group_of(one, &[]))).into();
     work(&mut world, &teams, 400);
     let dials =
-        meter(&mut world, |it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
+        world.meter_or_none(|it| usize::from(matches!(it.message, Message::ToRelay(ToRelay::Hello(_)))));
     work(&mut world, &teams, 100);
     let held = connections(&world);
     assert!(held.iter().sum::<usize>() >= 88 && dials.get() <= 10, "{held:?} after {} dials", dials.get());
