@@ -283,7 +283,7 @@ impl Link {
         let Some(at) = wanted().map(free_at).min() else { return to_gateway };
         let expected = |relay| match (condition, self.relays.hearsay(relay)) {
             (Condition::Ready, _) => self.relays.at_best(relay, Condition::Ready, now),
-            _ if self.relays.has_missed(relay) => self.relays.as_candidate(relay, Condition::Silent, now),
+            _ if self.relays.seems_down(relay) => self.relays.as_candidate(relay, Condition::Silent, now),
             (_, hearsay) => self.relays.as_candidate(relay, hearsay.unwrap_or(Condition::Ready), now),
         };
         let free = wanted().filter(|relay| free_at(*relay) <= at);

@@ -213,6 +213,11 @@ impl Relays {
         *misses = (*misses).max(2);
     }
 
+    /// Its last dial came to nothing, and nothing good has been heard of it since.
+    pub fn seems_down(&self, relay: RelayId) -> bool {
+        self.has_missed(relay) && !self.known[relay.index()].is_promising
+    }
+
     pub fn note_promising(&mut self, relay: RelayId) {
         self.known[relay.index()].is_promising = true;
     }
