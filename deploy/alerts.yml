@@ -139,7 +139,7 @@ groups:
           summary: The browsers' certificate expires within a week. Renew it.
 
       - alert: TessellateManyRefusals
-        expr: rate(tessellate_refusals_by_reason_total{reason!~"user_blocked|draining"}[5m]) > 10
+        expr: rate(tessellate_refusals_by_reason_total{reason!~"user_blocked|draining|embargoed"}[5m]) > 10
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -132,6 +132,7 @@ impl From<&Refusal> for Code {
             Refusal::TooFast { .. } | Refusal::Later { .. } | Refusal::Draining => Code::Busy,
             Refusal::Quota(_) => Code::Quota,
             Refusal::DiskFull => Code::RelayFull,
+            Refusal::Embargoed { .. } => Code::AwaitsMember,
             Refusal::UserBlocked => Code::Blocked,
             Refusal::Gone => Code::NotFound,
         }

@@ -131,6 +131,8 @@ pub enum Table {
     Postponed = b'{',
     /// By a subdocument's board: the boards in whose documents it lies.
     Outers = b'|',
+    /// By group and wish: a user whose embargo the device has yet to lift.
+    Unlifted = b'}',
 }
 
 impl Table {

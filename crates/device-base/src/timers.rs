@@ -47,6 +47,10 @@ pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 /// An add or a link has waited in vain for a space's snapshots to be confirmed: it only presents the rest.
 pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
+/// A sharer that is earlier in an epoch's order has made no snapshot: the next makes its own.
+pub const SHARERS_TURN: Duration = Duration::from_secs(2);
+/// After lifting a user's embargo: the device believes a relay that says that it still stands.
+pub const LIFT_AGAIN_AFTER: Duration = Duration::from_secs(60);
 /// A board that the app has opened has yet to catch up: closed boards are checked for news all the same.
 pub const HEAD_START: Duration = Duration::from_secs(3);
 /// After the device has dated a board by an edit: the next edit dates it again.

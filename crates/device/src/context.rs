@@ -1,6 +1,6 @@
 //! What every part of a device shares: the clock, the store, the link and the event queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
     BlobId, BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId,
-    RelaySet, Rng, Set, StreamId, Time, Topic,
+    RelaySet, Rng, Set, StreamId, Time, Topic, UserId,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -24,12 +24,12 @@ use crate::calendar::Calendar;
 use crate::carrier::Carrier;
 use crate::device::Sharing;
 use crate::link::{Link, Trouble};
-use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
+use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status, Unlifted};
 use crate::own_removals::OwnRemovals;
 use crate::reading::holdings::{Holdings, Question};
 use crate::rows::{Rows, Table, Ticket};
 use crate::sealing::parse_authored;
-use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
+use crate::timers::{AFTER_REFUSAL, FIRST_RETRY, LONGEST_RETRY};
 use crate::{Config, Event, Store, learned_charter};
 
 /// The device, as the [`Host`] of its [`Membership`].
@@ -55,9 +55,10 @@ pub struct Context<S> {
     pub(crate) own_removals: OwnRemovals,
     /// Each group's boards on which the ledger has work that waits, and whether a change waits for those.
     pub(crate) sending: Map<GroupId, (Set<BoardId>, bool)>,
-    pub(crate) sharing: Map<BoardId, Sharing>,
+    pub(crate) sharing: BTreeMap<BoardId, Sharing>,
     /// For each space, the ids of the wishes that wait for its further boards' renewals.
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
+    pub(crate) embargoes: crate::device::Embargoes,
     pub(crate) differing_folds: u64,
     pub(crate) wrong_snapshots: u64,
     pub(crate) stream: StreamId,
@@ -185,6 +186,7 @@ impl<S: Store> Context<S> {
             Some(Refusal::TooFast { retry_ms } | Refusal::Later { retry_ms }) => {
                 Duration::from_millis((*retry_ms).max(5).into()).min(LONGEST_RETRY)
             }
+            Some(Refusal::Embargoed { .. }) => FIRST_RETRY,
             Some(Refusal::Quota(_) | Refusal::TooLarge { .. } | Refusal::Malformed(_)) => LONGEST_RETRY,
             _ => doubled(AFTER_REFUSAL, failures),
         };
@@ -311,6 +313,18 @@ impl<S: Store> Host for Context<S> {
             self.agenda.touch(Topic::Group(group));
         }
         may_share_first && wish < waiting.start
+    }
+
+    fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool) {
+        Context::foresee_embargo(self, group, has_rivals)
+    }
+
+    fn owe_lift(&mut self, group: GroupId, wish: u64, user: Unlifted, rank: u32) {
+        Context::owe_lift(self, group, wish, user, rank)
+    }
+
+    fn awaiting_lifts(&self, group: GroupId) -> Vec<UserId> {
+        self.embargoes.awaited(group)
     }
 
     fn knows_of_residue(&self, group: GroupId) -> bool {

@@ -63,6 +63,7 @@ impl<H: Host> Group<'_, H> {
             standing,
             revoked_in,
             added_in: Some(1),
+            admitted: Vec::new(),
             lacks_welcome: false,
         });
         self.note_resumed(choice.slot, seats.into_keys().collect());

@@ -82,7 +82,11 @@ impl<H: Host> Group<'_, H> {
             let since = since.min(unix_s);
             horizon.next = Some((epoch, since));
             // Whoever is still to be told of an epoch is sent the epoch itself.
-            if unix_s >= since.saturating_add(keep_s) && self.audience.has_released(epoch) {
+            // And a relay that is refilled learns of an embargo only from the epoch that has imposed it.
+            if unix_s >= since.saturating_add(keep_s)
+                && self.audience.has_released(epoch)
+                && self.host.oldest_embargo(self.id).is_none_or(|imposed_in| epoch < imposed_in)
+            {
                 horizon.move_to(epoch);
             }
         }

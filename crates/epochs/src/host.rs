@@ -61,6 +61,11 @@ pub trait Host {
     fn has_room(&self, session: u64) -> bool;
     fn spawn(&mut self, job: Job);
 
+    /// The first epoch that has put a user under an embargo which still stands.
+    fn oldest_embargo(&self, _group: GroupId) -> Option<u64> {
+        None
+    }
+
     /// Members that subscribe to the board here.
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)>;
     /// Devices that asked to subscribe but are not members, or no longer are. They get no records.

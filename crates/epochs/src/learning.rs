@@ -343,9 +343,16 @@ impl<H: Host> Group<'_, H> {
             acceptor.advance();
             self.note_learned(&transition);
             let revoked_in = transition.revokes().then_some(choice.slot);
-            let adds_user = transition.adds_a_user();
-            let added_in = adds_user.then_some(choice.slot);
-            self.learned.push_back(Learned { group: id, standing, revoked_in, added_in, lacks_welcome });
+            let admitted = Vec::from_iter(transition.admissions());
+            let added_in = (!admitted.is_empty()).then_some(choice.slot);
+            self.learned.push_back(Learned {
+                group: id,
+                standing,
+                revoked_in,
+                added_in,
+                admitted,
+                lacks_welcome,
+            });
         }
         self.review_horizon(checkpoints.last().copied());
         vacated.extend(checkpoints);

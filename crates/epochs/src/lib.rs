@@ -55,7 +55,7 @@ use tessellate_group::{Assumption, Intent, IntentId};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings, Footing, Report};
 use tessellate_wire::peer::{DirectoryCheck, Finding};
 use tessellate_wire::record::Authored;
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Shards, Time};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Shards, Time, UserId};
 pub use timers::LONG_SILENCE;
 use voting::Via;
 
@@ -109,6 +109,8 @@ pub struct Learned {
     pub revoked_in: Option<u64>,
     /// The first that may have added a user.
     pub added_in: Option<u64>,
+    /// The users that it has added, each with its adder if that has put it under an embargo.
+    pub admitted: Vec<(UserId, Option<DeviceId>)>,
     /// It came without its Welcome.
     pub lacks_welcome: bool,
 }

@@ -67,6 +67,11 @@ impl Epochs {
         SEATS.get(host.store(), group, &device).map(|seat| seat.since)
     }
 
+    /// The first epoch that this node serves. It may have skipped that one, and those before it.
+    pub fn first_kept(&self, host: &mut impl Host, group: GroupId) -> u64 {
+        horizon(host.store(), group).first
+    }
+
     /// As of the newest epoch that this node holds. One read, but as large as the group.
     pub fn roster(&self, host: &mut impl Host, group: GroupId) -> Option<Roster> {
         ROSTERS.get(host.store(), group, &())

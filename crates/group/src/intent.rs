@@ -276,6 +276,11 @@ impl Intent {
         self.id
     }
 
+    /// See [`Renewals::with_embargo`].
+    pub fn has_embargo(&self) -> bool {
+        self.renewals.has_embargo()
+    }
+
     pub fn group(&self) -> GroupId {
         self.group
     }

@@ -13,6 +13,9 @@ pub struct Renewals {
     is_partial: bool,
 }
 
+/// It is named with no records, which earlier releases never do, and which they keep like any other number.
+const EMBARGO: BoardKey = BoardKey(*b"under an embargo");
+
 impl Renewals {
     /// So many fit the room that the largest action leaves in its record.
     pub const MAX_BOARDS: usize = 32;
@@ -20,6 +23,21 @@ impl Renewals {
     /// `None` if there was no room to say.
     pub fn records_of(&self, board: BoardKey) -> Option<u64> {
         self.records.get(&board).copied().or((!self.is_partial).then_some(0))
+    }
+
+    /// For an add that has not waited for its renewals. Relays give its user no board until an admin lifts that.
+    #[must_use]
+    pub fn with_embargo(mut self) -> Renewals {
+        if self.records.len() >= Renewals::MAX_BOARDS {
+            self.records.pop_last();
+            self.is_partial = true;
+        }
+        self.records.insert(EMBARGO, 0);
+        self
+    }
+
+    pub(crate) fn has_embargo(&self) -> bool {
+        self.records.get(&EMBARGO) == Some(&0)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

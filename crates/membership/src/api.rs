@@ -31,7 +31,8 @@ impl Default for Settings {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Adds every device of each user.
+    /// Adds every device of each user. They are members as soon as it commits, and it ends once they can read every
+    /// board with nobody else online.
     Add {
         users: Vec<UserId>,
         role: Role,

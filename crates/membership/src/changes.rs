@@ -11,6 +11,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Topic, UserId};
 
 use super::ledger::Ledger;
+use super::refused::BOARDS_CLOSED;
 use super::{Asked, ChangeId, ChangeInfo, Committed, Event, Host, Membership, Refused, Shared};
 use crate::rows::Table;
 
@@ -180,6 +181,7 @@ impl Changes {
         host.rows_mut().delete(Table::Posts.of(&digest));
         let part = || match (topic, &result) {
             (Topic::Keys(_), Err(refusal)) => Part::Refused(Refused(refusal.to_string())),
+            (Topic::Lifts(_), Err(refusal)) => Part::Refused(Refused(format!("{BOARDS_CLOSED}: {refusal}"))),
             // The add stands without its invitation: the user can still open the group by its id.
             _ => Part::Done,
         };
@@ -202,11 +204,11 @@ impl Changes {
         self.posts.values().any(|(posted, _)| *posted == topic)
     }
 
-    /// The digests of what is on its way to an inbox.
+    /// The digests of what is on its way to an inbox, and of lifts.
     pub fn mail_in_flight(&self) -> impl Iterator<Item = Hash> {
         self.posts
             .iter()
-            .filter(|(_, (topic, _))| matches!(topic, Topic::Inbox(_)))
+            .filter(|(_, (topic, _))| matches!(topic, Topic::Inbox(_) | Topic::Lifts(_)))
             .map(|(digest, _)| *digest)
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_group::Renewals;
 use tessellate_wire::device::Request;
 use tessellate_wire::receipt::Holds;
-use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Time, Topic};
+use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Time, Topic, UserId};
 
 use crate::Store;
 use crate::question::Question;
@@ -71,6 +71,12 @@ pub trait Host {
     /// Whether relays keep all deleted content from whoever this wish lets in. If not,
     /// [`super::Membership::resume_wishes`] follows.
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
+    /// An add may go ahead under an embargo. `has_rivals` says that other admins' may too.
+    fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool);
+    /// This wish's add has done so, after `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
+    fn owe_lift(&mut self, group: GroupId, wish: u64, user: super::Unlifted, rank: u32);
+    /// The users whose adds wait for that.
+    fn awaiting_lifts(&self, group: GroupId) -> Vec<UserId>;
     /// Whether the device knows of deleted content that relays would give a newcomer.
     fn knows_of_residue(&self, group: GroupId) -> bool;
     /// The latest confirmed snapshots that the device knows of, for an add or a link to name.

@@ -137,6 +137,9 @@ impl Membership {
             self.shared.changes.report_refused(host, None, Asked::RenameDevice, Refused(refusal.to_string()));
             self.shared.events.push_back(Event::Devices);
         }
+        if let Topic::Lifts(group) = topic {
+            self.resume_wishes(group);
+        }
         let Topic::Intents(group) = topic else {
             return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
         };

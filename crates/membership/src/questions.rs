@@ -208,7 +208,7 @@ impl Membership {
             && !self.groups.any(Group::is_returning)
     }
 
-    fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {
+    pub(super) fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {
         Some(self.groups.consult(group)?.member(host, &self.shared.account)?.roster())
     }
 }

@@ -22,6 +22,8 @@ pub(super) const LINK_IS_OLDER: &str =
     "this user has gone from the group since the invite link was made, and needs a new one";
 pub(super) const LEAVE_LAPSED: &str =
     "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
+pub(super) const BOARDS_CLOSED: &str =
+    "the user is added, but can read no board until another admin is online";
 /// This comes before another reason.
 pub(super) const REVOKED_BUT: &str = "the device is revoked, but";
 /// This follows a device's id.
@@ -46,6 +48,7 @@ impl Refused {
             (LEAVE_LAPSED, Code::Superseded),
             (NOT_KEPT, Code::Superseded),
             (KEY_UNSEATED, Code::AwaitsMember),
+            (BOARDS_CLOSED, Code::AwaitsMember),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),

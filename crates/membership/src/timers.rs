@@ -11,6 +11,9 @@ pub const AFTER_EMPTY_ANSWER: Duration = Duration::from_millis(250);
 pub const EMPTY_WAIT: Duration = Duration::from_millis(1200);
 /// The same while two relays are silent, which may be the only ones that have them.
 pub const EMPTY_WAIT_IN_DOUBT: Duration = Duration::from_secs(16);
+/// An add has its user's keys, and its boards are not prepared yet: it goes ahead under an embargo. Lifting that takes
+/// about as long.
+pub const PREPARED_WITHIN: Duration = Duration::from_millis(150);
 /// A Welcome is asked for again. It comes unasked and can be megabytes, so asking sooner would only repeat it.
 pub const WELCOME_WITHIN: Duration = Duration::from_secs(2);
 /// That doubles up to this, for an invitation that is never honoured.

@@ -104,6 +104,10 @@ pub enum Table {
     Removals = b'3',
     /// A board that may have a snapshot which awaits its confirmation.
     Proposed = b'4',
+    /// A group, to the users that are under an embargo, and how far its lifts have been read.
+    Embargoes = b'5',
+    /// A board, to the lifts that have named it.
+    Lifted = b'6',
     /// A board, to what is known of the removed attachments that its versions hold.
     Holds = b'7',
     /// A blob, a log and a position, to the object in the bucket that ends there.
@@ -141,6 +145,8 @@ impl Table {
             Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
                 InAMove::Rebuilt
             }
+            // It learns the epochs and pulls the lifts.
+            Embargoes | Lifted => InAMove::Rebuilt,
             // It pulls the rows or the records, and then compares them with the bucket.
             Objects | Unmatched => InAMove::Rebuilt,
             // The note of each board says which fence it owes.

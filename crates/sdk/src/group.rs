@@ -63,6 +63,7 @@ impl Group {
     }
 
     /// Adds every device of each user, online or not. [`Committed::left_out`] names any who could not be added.
+    /// They are members as soon as that commits. It ends once they can read every board with nobody else online.
     pub fn add(&self, users: &[UserId], role: Role) -> Result<Pending> {
         self.change(Change::Add { users: users.to_vec(), role })
     }

@@ -394,6 +394,11 @@ pub enum ToDevice {
     NoRoom {
         from_rank: u8,
     },
+    /// Asks an admin to [lift](crate::lift) the embargo on this user, beginning with this board.
+    LiftWanted {
+        board: BoardId,
+        user: UserId,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

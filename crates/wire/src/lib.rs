@@ -23,6 +23,7 @@ pub mod hold;
 pub mod identity;
 pub mod ids;
 mod lasting_name;
+pub mod lift;
 pub mod limits;
 pub mod link;
 pub mod listing;

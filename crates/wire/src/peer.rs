@@ -121,6 +121,12 @@ pub enum PeerMessage {
         token: Box<crate::admission::AdmissionToken>,
         user: crate::UserId,
     },
+    /// A user under an embargo waits for this board at the sender. The receiver asks an admin that it serves.
+    LiftWanted {
+        board: BoardId,
+        user: UserId,
+        waited_ms: u32,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -62,7 +62,7 @@ pub enum Kind {
     Chunk,
     /// Intents: an encoded intent.
     Intent,
-    /// Keys and Inbox: an encoded mailbox item.
+    /// Keys and Inbox: an encoded mailbox item. Lifts: an encoded [`Lift`](crate::lift::Lift).
     Mail,
     /// Never stored: a sealed cursor or selection.
     Presence,

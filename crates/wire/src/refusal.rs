@@ -40,6 +40,9 @@ pub enum Refusal {
     Outdated { lacking: Features },
     #[error("this relay's operator has blocked the user")]
     UserBlocked,
+    /// Carries the relay's newest epoch, since the device may write meanwhile.
+    #[error("this user has just been added, and an admin has yet to prepare the board for it")]
+    Embargoed { epoch: u64 },
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]

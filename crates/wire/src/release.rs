@@ -27,15 +27,18 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS, TEAMS];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
 const KEPT_SESSIONS: Feature = Feature { number: 1, name: "kept-sessions", scope: Scope::Link };
+const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
 
 impl Features {
     pub const NONE: Features = Features(0);
     /// The fixes of release 0.7 that change what relays store or vote on.
     pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
+    /// Relays keep embargoes, so that an add need not wait for snapshots.
+    pub const TEAMS: Features = Features::one(TEAMS.number);
 
     /// A gateway knows [`ToRelay::Warned`](crate::device::ToRelay::Warned).
     pub const KEPT_SESSIONS: Features = Features::one(KEPT_SESSIONS.number);

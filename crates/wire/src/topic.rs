@@ -21,6 +21,8 @@ pub enum Topic {
     Inbox(UserId),
     /// It has no records. Its subscribers hear of the group's epochs, and that one of its boards has been edited.
     Group(GroupId),
+    /// The [lifts](crate::lift) of the embargoes on a group's newcomers. Admins write, relays read.
+    Lifts(GroupId),
 }
 
 /// A topic's bytes in stores and digests: its group or user, a lane, and what tells topics of that lane apart.
@@ -39,6 +41,7 @@ const FURTHER_BOARDS_BLOB: u8 = 5;
 /// A board's key and a long id.
 const BLOB: u8 = 6;
 const WHOLE_GROUP: u8 = 7;
+const LIFTS: u8 = 8;
 
 impl Topic {
     /// The group's first board, whose subscribers hear of its epochs too. So a group with no other board needs no
@@ -50,7 +53,7 @@ impl Topic {
     pub fn group(&self) -> Option<GroupId> {
         match self {
             Topic::Board(board) | Topic::Blob(board, _) => Some(board.group),
-            Topic::Intents(group) | Topic::Group(group) => Some(*group),
+            Topic::Intents(group) | Topic::Group(group) | Topic::Lifts(group) => Some(*group),
             Topic::Keys(_) | Topic::Inbox(_) => None,
         }
     }
@@ -58,7 +61,7 @@ impl Topic {
     pub fn board(&self) -> Option<BoardId> {
         match self {
             Topic::Board(board) | Topic::Blob(board, _) => Some(*board),
-            Topic::Intents(_) | Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) => None,
+            Topic::Intents(_) | Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) | Topic::Lifts(_) => None,
         }
     }
 
@@ -96,6 +99,7 @@ impl Topic {
             FURTHER_BOARDS_BLOB => Topic::Blob(board()?, BlobId::Short(name(1)?)),
             BLOB => Topic::Blob(board()?, BlobId::Long(*names.get(16..)?.first_chunk()?)),
             WHOLE_GROUP => Topic::Group(GroupId(*id)),
+            LIFTS => Topic::Lifts(GroupId(*id)),
             _ => return None,
         })
     }
@@ -116,6 +120,7 @@ impl Topic {
             Topic::Keys(user) => (&user.0, KEYS, NONE, &[]),
             Topic::Inbox(user) => (&user.0, INBOX, NONE, &[]),
             Topic::Group(group) => (&group.0, WHOLE_GROUP, NONE, &[]),
+            Topic::Lifts(group) => (&group.0, LIFTS, NONE, &[]),
         }
     }
 }
@@ -151,7 +156,11 @@ mod tests {
             .iter()
             .flat_map(|board| BlobId::SPANS.concat().into_iter().map(|blob| Topic::Blob(*board, blob)));
         let others = [Topic::Intents(GROUP), Topic::Keys(UserId(GROUP.0)), Topic::Inbox(UserId(GROUP.0))];
-        blobs.chain(boards.map(Topic::Board)).chain(others).chain([Topic::Group(GROUP)]).collect()
+        blobs
+            .chain(boards.map(Topic::Board))
+            .chain(others)
+            .chain([Topic::Group(GROUP), Topic::Lifts(GROUP)])
+            .collect()
     }
 
     #[test]

@@ -41,7 +41,10 @@ export abstract class Group {
     return this.client.tab.call('members', this.group);
   }
 
-  /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
+  /**
+   * Adds every device of each user, online or not. They are among the `members()` as soon as that commits. It resolves
+   * once they can read every board with nobody else online, to those who were left out, and why.
+   */
   async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string; code: ErrorCode }[]> {
     check.texts({ users });
     check.text({ role });

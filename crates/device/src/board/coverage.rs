@@ -10,7 +10,7 @@ use tessellate_group::Renewals;
 use tessellate_wire::log::{Heads, LogId, records_under};
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::retired::is_mark;
-use tessellate_wire::{BlobId, BoardId, GroupId, Hash};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Hash};
 
 use super::timers::COPY_WITHIN;
 use crate::Store;
@@ -35,6 +35,9 @@ pub(super) struct Coverage {
     /// Those of `snapshots` that an admin has presented.
     #[serde(deserialize_with = "or_default")]
     presented: Vec<BlobId>,
+    /// The id of the device's latest wish when it last heard of a snapshot.
+    #[serde(deserialize_with = "or_default")]
+    changed_after: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -64,6 +67,18 @@ pub(crate) fn latest_renewals<S: Store>(rows: &Rows<S>, group: GroupId) -> Renew
     let boards =
         [group.first_board(), group.index()].into_iter().chain(rows.boards_in(Table::Coverage, group));
     boards.filter_map(records).collect()
+}
+
+pub(crate) fn records_renewed<S: Store>(rows: &Rows<S>, board: BoardId) -> u64 {
+    rows.get(&Table::Coverage.of_board(board)).map_or(0, |coverage: Coverage| coverage.records)
+}
+
+/// The same for each board whose latest snapshot the device has heard of since it made this wish, in order.
+pub(crate) fn renewed_since<S: Store>(rows: &Rows<S>, group: GroupId, wish: u64) -> Vec<(BoardKey, u64)> {
+    let all = rows.of_boards::<Coverage>(Table::Coverage, group).into_iter();
+    all.filter(|(_, it)| it.records > 0 && it.changed_after >= wish)
+        .map(|(id, it)| (id.key, it.records))
+        .collect()
 }
 
 impl Places {
@@ -117,6 +132,11 @@ impl Known {
 }
 
 impl Coverage {
+    pub fn store<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
+        self.changed_after = rows.get(&Table::NextId.key()).unwrap_or(0);
+        rows.put(Table::Coverage.of_board(board), self);
+    }
+
     /// `covers` may leave out retired logs. `read` is how far the device has read, if it does not know which.
     pub fn describe(
         &self,

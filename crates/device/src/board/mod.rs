@@ -45,7 +45,7 @@ use tessellate_wire::presence::BaseName;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 
 use self::content::Content;
-pub(crate) use self::coverage::latest_renewals;
+pub(crate) use self::coverage::{latest_renewals, records_renewed, renewed_since};
 use self::folding::Folding;
 use self::full::Full;
 pub(crate) use self::interim::{mark_to_shed, spare_from_shedding, without_shed};
@@ -213,17 +213,22 @@ impl<D: Document> Board<D> {
 
     /// Returns whether relays keep all that has been deleted from a newcomer.
     pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>, is_hurried: bool) -> bool {
+        let awaits_keys = self.awaits_keys(core);
         let Some(full) = &mut self.full else { return true };
-        // No sync ends without a key that a reset has skipped, and the newcomer will not get that either.
-        if full.content.replica.is_blocked
-            && self.feed.is_caught_up()
-            && core.membership.lacks_keys(self.id.group)
-        {
+        // The newcomer will not get that key either.
+        if awaits_keys {
             return full.content.residue.is_empty();
         }
         let (context, witnesses) = (&mut core.context, &mut self.witnesses);
         full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, is_hurried)
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
+    }
+
+    /// Whether no sync can end without a key that a reset has skipped.
+    pub fn awaits_keys<S: Store>(&self, core: &Core<S>) -> bool {
+        self.full.as_ref().is_some_and(|full| full.content.replica.is_blocked)
+            && self.feed.is_caught_up()
+            && core.membership.lacks_keys(self.id.group)
     }
 
     pub fn may_begin_renewal(&self, now: Time, date: u64) -> bool {

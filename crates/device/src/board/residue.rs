@@ -484,7 +484,7 @@ impl Residue {
         let stored = self.coverage.clone();
         let result = change(&mut self.coverage, &mut self.through);
         if self.coverage != stored {
-            context.rows.put(Table::Coverage.of_board(self.board), &self.coverage);
+            self.coverage.store(&mut context.rows, self.board);
         }
         result
     }

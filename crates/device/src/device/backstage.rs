@@ -20,6 +20,7 @@ use crate::{Document, Edits, Event, Store};
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
 pub(super) const AT_ONCE: usize = 4;
 /// For an add or a link that has stopped waiting for a second writer, and so is held up only by round trips.
+/// As many more places are for boards that a newcomer waits for.
 pub(super) const HURRIED_AT_ONCE: usize = 16;
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -116,8 +117,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.core.context.is_backstage(id) {
             return true;
         }
-        let is_hurried = self.core.context.is_sharing_in_a_hurry(id)
-            && self.core.context.backstage.len() < HURRIED_AT_ONCE;
+        let (context, taken) = (&self.core.context, self.core.context.backstage.len());
+        let is_hurried = context.is_sharing_in_a_hurry(id) && taken < HURRIED_AT_ONCE
+            || context.embargoes.is_wanted(id) && taken < 2 * HURRIED_AT_ONCE;
         if !self.is_followed_index(id) && self.free_places() == 0 && !is_hurried {
             if self.awaiting_backstage.is_empty() {
                 // Those that only linger make way.

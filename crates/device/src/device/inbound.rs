@@ -310,6 +310,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_snapshot_wanted(board, confirm.clone(), confirm)
             }
             ToDevice::SpaceWanted { board, proof } => self.handle_snapshot_wanted(board, None, Some(proof)),
+            ToDevice::LiftWanted { board, user } => self.handle_lift_wanted(board, user),
             ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),
             ToDevice::Invitations(groups) => {
                 groups
@@ -497,6 +498,11 @@ impl<S: Store, D: Document> Device<S, D> {
         if matches!((operation, &refusal), (Operation::Epoch | Operation::Subscribe, Refusal::Quota(_))) {
             let throttled = |board| Event::Throttled { board, refusal: refusal.clone() };
             core.context.events.extend(topic.board().map(throttled));
+        }
+        if let (Refusal::Embargoed { epoch }, Topic::Board(id)) = (&refusal, topic) {
+            core.context.refusals.by_board.entry(id).or_insert_with(|| refusal.clone());
+            core.membership.handle_relay_epoch(&mut core.context, id.group, Some(*epoch));
+            self.outbox.touch_waiting(&mut core.context);
         }
         match (operation, board) {
             (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),

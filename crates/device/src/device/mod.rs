@@ -6,6 +6,7 @@ mod belonging;
 mod boards;
 mod clearing;
 pub(crate) mod diagnosis;
+pub(crate) mod embargoes;
 mod false_alarms;
 pub(crate) mod import;
 mod inbound;
@@ -35,6 +36,7 @@ use tessellate_wire::{
     BoardId, Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
 };
 
+pub(crate) use self::embargoes::Embargoes;
 pub(crate) use self::renewals::Sharing;
 use crate::blob::Download;
 use crate::board::Board;
@@ -211,6 +213,7 @@ impl<S: Store, D: Document> Device<S, D> {
             sending: Default::default(),
             sharing: Default::default(),
             shared_spaces: Default::default(),
+            embargoes: Default::default(),
             differing_folds: 0,
             wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),
@@ -239,6 +242,8 @@ impl<S: Store, D: Document> Device<S, D> {
             context.follow_charter(&learned);
         }
         context.wake_for_renewals();
+        context.embargoes = Embargoes::load(&context.rows);
+        context.wake_for_embargoes();
         let outbox = Outbox::load(&mut context);
         context.wake_for_versions(&outbox);
         let drafts = Drafts::load(&mut context.rows);

@@ -26,6 +26,8 @@ pub(crate) struct Sharing {
     pub(super) well_spent: Duration,
     /// Its space has waited long enough for confirmations.
     is_hurried: bool,
+    /// The board has deleted content, and edits that the device has no key for.
+    awaits_keys: bool,
 }
 
 impl<S: Store> Context<S> {
@@ -63,6 +65,24 @@ impl<S: Store> Context<S> {
         self.is_sharing(board) && self.sharing[&board].is_hurried
     }
 
+    /// The board is prepared for the wishes before this one.
+    pub(super) fn shared_before(&self, board: BoardId) -> u64 {
+        self.sharing.get(&board).map_or(0, |sharing| sharing.done)
+    }
+
+    pub(super) fn boards_being_shared(&self, group: GroupId) -> Vec<BoardId> {
+        self.sharing.range(group.boards()).filter(|(_, it)| it.done < it.asked).map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn is_sharing_group(&self, group: GroupId) -> bool {
+        self.is_sharing(group.first_board())
+            || self.shared_spaces.get(&group).is_some_and(|wishes| !wishes.is_empty())
+    }
+
+    pub(super) fn share_awaits_keys(&self, group: GroupId) -> bool {
+        self.sharing.range(group.boards()).any(|(_, sharing)| sharing.awaits_keys)
+    }
+
     /// Whether an add or a link waits for the board.
     pub(crate) fn is_sharing(&self, board: BoardId) -> bool {
         self.sharing.get(&board).is_some_and(|sharing| sharing.done < sharing.asked)
@@ -93,9 +113,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if context.link.relay().is_none() && !is_needless {
             return;
         }
+        let is_hurried = context.is_sharing_in_a_hurry(id);
         let sharing = context.sharing.entry(id).or_default();
-        let ((asked, began), is_hurried) =
-            (*sharing.serving.get_or_insert((sharing.asked, now)), sharing.is_hurried);
+        let (asked, began) = *sharing.serving.get_or_insert((sharing.asked, now));
         let is_over = is_needless
             || match self.boards.get_mut(&id) {
                 // A liar's stories can keep every fold from ending, and it could hand out the records anyway.
@@ -105,6 +125,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
                 None => (self.open_backstage_or_retry(id), false).1,
             };
+        let awaits_keys = !is_over && self.boards.get(&id).is_some_and(|board| board.awaits_keys(&self.core));
+        let sharing = self.core.context.sharing.entry(id).or_default();
+        if std::mem::replace(&mut sharing.awaits_keys, awaits_keys) != awaits_keys {
+            self.core.context.agenda.touch(Topic::Group(id.group));
+        }
         if is_over {
             let context = &mut self.core.context;
             let is_clean = self.boards.get(&id).is_some_and(Board::is_free_of_residue);
@@ -112,6 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
             (sharing.done, sharing.serving) = (asked, None);
             sharing.well_spent = if is_clean { now - began } else { Duration::ZERO };
             context.agenda.touch(topic);
+            context.embargoes.note_prepared(id);
             self.boards.get_mut(&id).into_iter().for_each(Board::end_share);
             self.core.context.agenda.touch(Topic::Group(id.group));
             self.core.membership.resume_wishes(id.group);

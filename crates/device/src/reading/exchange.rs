@@ -85,7 +85,7 @@ impl Exchange {
             Some(refusal) => self.put_off.add(context, refusal, self.failures),
             None => context.retry_time(None, self.failures),
         };
-        if !matches!(refusal, Some(Refusal::TooFast { .. })) {
+        if !matches!(refusal, Some(Refusal::TooFast { .. } | Refusal::Embargoed { .. })) {
             self.fail(context, 1);
         }
     }

@@ -144,7 +144,7 @@ impl Subscriptions {
         is_expected: bool,
     ) {
         let Some(subscription) = self.by_topic.get_mut(&topic) else { return };
-        subscription.knows_epoch = false;
+        subscription.knows_epoch = matches!(refusal, Refusal::Embargoed { .. });
         self.dormant.forget(topic);
         if is_expected {
             subscription.request = None;

@@ -213,6 +213,7 @@ impl<'a> Draft<'a> {
         let is_leave = matches!(intent.action(), Action::Leave);
         let rotation_of = matches!(intent.action(), Action::Rotate { .. }).then(|| intent.epoch());
         self.effects.push(Effect {
+            has_embargo: intent.has_embargo(),
             author: intent.author(),
             request: intent.request(),
             changed,

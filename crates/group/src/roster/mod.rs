@@ -161,6 +161,8 @@ pub struct Effect {
     /// See [`Intent::sign_as`].
     pub request: StreamId,
     pub changed: Vec<Subject>,
+    /// See [`crate::Renewals::with_embargo`].
+    pub has_embargo: bool,
     /// Whether it asked for its user to leave.
     pub is_leave: bool,
     /// Of a key rotation: the epoch in which its keys were drawn.
@@ -178,9 +180,14 @@ pub struct AccessChange {
 }
 
 impl Transition {
-    /// Whether an intent made somebody a member.
-    pub fn adds_a_user(&self) -> bool {
-        self.effects.iter().any(|effect| effect.changed.contains(&Subject::AnyAdmission))
+    /// Each user that an intent made a member, with its author if that has put it under an embargo.
+    pub fn admissions(&self) -> impl Iterator<Item = (UserId, Option<DeviceId>)> {
+        self.effects.iter().flat_map(|effect| {
+            effect.changed.iter().filter_map(|subject| match subject {
+                Subject::Admission(user) => Some((*user, effect.has_embargo.then_some(effect.author))),
+                _ => None,
+            })
+        })
     }
 
     /// Whether any device lost the right to read or to write.

@@ -4,6 +4,7 @@ mod catch_up;
 mod chapters;
 mod checkpoint;
 mod committer;
+mod embargo;
 mod epochs;
 mod founding;
 mod guest;

@@ -25,12 +25,17 @@ impl Group {
         let ids: Map<_, _> = self.wishes.iter().map(|(id, wish)| (wish.request(), *id)).collect();
         // The last own wish that changed each subject. Anyone else's change counts as later than all.
         let mut changed_by: Map<Subject, u64> = Map::default();
+        let mut embargoes = 0;
         for (effect, (_, outcome)) in epoch.effects.iter().zip(&epoch.outcomes) {
             let own = ids.get(&effect.request).copied().filter(|_| effect.author == device);
             for subject in &effect.changed {
                 let by = changed_by.entry(*subject).or_default();
                 *by = own.unwrap_or(u64::MAX).max(*by);
             }
+            if let Some(wish) = own.and_then(|id| self.wishes.get_mut(&id)) {
+                wish.rank = embargoes;
+            }
+            embargoes += u32::from(effect.has_embargo && effect.changed.contains(&Subject::AnyAdmission));
             let Some(id) = own.filter(|_| *outcome != Outcome::Refused(Reason::BadKeyUpdate)) else {
                 continue;
             };

@@ -1,8 +1,9 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
 use tessellate_group::{Action, Identity, Intent, Reason, Renewals, Role};
-use tessellate_wire::{Set, Time, UserId};
+use tessellate_wire::{Set, Time, Topic, UserId};
 
+use super::embargo::can_spread_lifts;
 use super::nudge::Nudge;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
@@ -43,7 +44,10 @@ impl Group {
         let (mut ready, mut follows_removal) = (Vec::new(), false);
         // Its snapshot may take long, and an older link must not stay open for that.
         let mut is_link_waiting = false;
-        let mut overtaken: Vec<u64> = Vec::new();
+        let (mut overtaken, mut embargoed): (Vec<u64>, Set<u64>) = Default::default();
+        let (unlifted, mut has_rivals, mut has_residue) =
+            (context.host.awaiting_lifts(self.id()), None, None);
+        let is_lifting = !unlifted.is_empty() || context.changes.is_posting_to(Topic::Lifts(self.id()));
         let is_barrier = |goal: &Goal| goal.lane(own_user) == Some(Lane::Everything);
         let goals = self.wishes.iter().map(|(id, wish)| (id, &wish.goal));
         let pressing: Vec<_> =
@@ -68,13 +72,26 @@ impl Group {
             let awaits_outbox = wish.intent.is_none()
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
+            let later = || pressing.iter().filter(|(other, _)| *other > id).map(|(_, goal)| *goal);
+            let awaits_lift = wish.goal.must_follow_lifts(own_user, &unlifted, is_lifting)
+                && !later().any(Goal::shuts_out_a_reader);
             let mut awaits_snapshot = || {
-                let later = || pressing.iter().filter(|(other, _)| *other > id).map(|(_, goal)| *goal);
                 if !wish.goal.shares()
                     || self.adds_a_member(&wish.goal)
                     || context.host.may_share(self.id(), *id)
                 {
                     return false;
+                }
+                if let Some(user) =
+                    wish.goal.may_embargo(context.host).filter(|_| can_spread_lifts(context.host))
+                {
+                    context.host.foresee_embargo(
+                        self.id(),
+                        *has_rivals.get_or_insert_with(|| self.has_many_admins()),
+                    );
+                    embargoed.insert(*id);
+                    return self.embargo_at(user).is_some_and(|at| context.host.clock().now < at)
+                        && !*has_residue.get_or_insert_with(|| context.host.knows_of_residue(self.id()));
                 }
                 is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
                 // The removal of the user who has yet to be added shuts out nobody by going first.
@@ -92,6 +109,7 @@ impl Group {
                 && !is_held_back
                 && !awaits_removal
                 && !awaits_outbox
+                && !awaits_lift
                 && !awaits_snapshot()
             {
                 ready.push(*id);
@@ -111,6 +129,8 @@ impl Group {
             is_needed => is_needed.is_some(),
         });
         // One change's adds wait for each other's lookups, so that they share a commit.
+        let patient = embargoed.iter().filter(|id| !ready.contains(id));
+        incomplete.extend(patient.filter_map(|id| self.wishes.get(id)).map(|wish| wish.change));
         for wish in ready.iter().map(|id| &self.wishes[id]) {
             if let Some(user) = wish.goal.looks_up().filter(|user| !self.directories.contains_key(user)) {
                 context.lookups.want(user, self.id());
@@ -126,6 +146,9 @@ impl Group {
                 self.end_wish(context, id, Part::Done);
             } else {
                 match self.action_for(context, id) {
+                    Ok(Some(action)) if embargoed.contains(&id) => {
+                        self.sign(context, id, action, &renewals.clone().with_embargo())
+                    }
                     Ok(Some(action)) => self.sign(context, id, action, &renewals),
                     Ok(None) => {}
                     Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
@@ -292,6 +315,20 @@ impl Goal {
                 | Action::SetRole { user, role: Role::Viewer },
             ) => *user == own_user,
             _ => false,
+        }
+    }
+
+    /// Whether it could leave these users with no admin to lift their embargo, or end before they can read.
+    fn must_follow_lifts(&self, own_user: UserId, unlifted: &[UserId], is_lifting: bool) -> bool {
+        match self {
+            Goal::Act(Action::Delete) => false,
+            Goal::Add { user, .. } | Goal::Act(Action::SetRole { user, role: Role::Admin })
+                if unlifted.contains(user) =>
+            {
+                true
+            }
+            Goal::Add { .. } => false,
+            _ => is_lifting && self.lane(own_user) == Some(Lane::Everything),
         }
     }
 

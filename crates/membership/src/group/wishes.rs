@@ -84,6 +84,9 @@ pub(crate) struct Wish {
     /// Of a rotation: an epoch that is known to have begun after the app asked, since it decided a later intent.
     #[serde(skip)]
     pub(super) asked_before: Option<u64>,
+    /// Of an add: how many embargoes its epoch has imposed before its own.
+    #[serde(skip)]
+    pub(super) rank: u32,
 }
 
 impl Goal {
@@ -118,6 +121,7 @@ impl Group {
             is_saved: false,
             also_serves: Vec::new(),
             asked_before: None,
+            rank: 0,
         };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.summary.info.is_leaving |= wish.is_leave();
@@ -154,7 +158,7 @@ impl Group {
             self.directories.clear();
         }
         self.review_leaving(context);
-        self.advance_nudge(context)
+        [self.advance_nudge(context), self.next_embargo_at(context)].into_iter().flatten().min()
     }
 
     /// Ends the wishes that have got the device its seat. Other joins wait until it has caught up.
@@ -416,6 +420,9 @@ impl Group {
         let part = passed
             .and_then(|held| wish.goal.shortfall(held.member.roster(), context.account))
             .unwrap_or(part);
+        if matches!(part, Part::Committed { .. } | Part::PartlyAdded { .. }) {
+            self.handle_added(context, id, &wish);
+        }
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
             self.rebase_joins_after(context.host, id);

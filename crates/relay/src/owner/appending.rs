@@ -79,6 +79,7 @@ impl<S: Store> Owner<S> {
                     self.carrying.inspect(&mut self.shared, user, bytes);
                 }
             }
+            Topic::Lifts(group) => self.read_lifts(group),
             Topic::Inbox(_) | Topic::Group(_) => {}
         }
     }

@@ -51,7 +51,7 @@ impl<S: Store> Shared<S> {
     /// Also for the group's cached topics that have a use for it.
     pub(super) fn set_standing(&mut self, group: GroupId, standing: Standing) {
         let boards = self.logs.further_boards_of(group).into_iter().map(Topic::Board);
-        for topic in boards.chain([Topic::Intents(group), Topic::Group(group)]) {
+        for topic in boards.chain([Topic::Intents(group), Topic::Group(group), Topic::Lifts(group)]) {
             self.if_cached(&topic, |state| state.group.standing = Some(standing));
         }
         self.group(group).standing = Some(standing);

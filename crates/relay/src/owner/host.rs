@@ -14,6 +14,7 @@ use tessellate_wire::{
 };
 
 use super::durable::WhenSynced;
+use super::retention::embargoes::Embargoes;
 use super::revocations::SUSPENDED;
 use super::serving::audiences::{Audiences, Seat};
 use super::{Owner, Shared};
@@ -49,12 +50,14 @@ impl<S: Store> Owner<S> {
         self.ask_directories();
     }
 
-    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in, added_in, lacks_welcome }: &Learned) {
+    fn enter_epoch(&mut self, learned: &Learned) {
+        let &Learned { group, standing, revoked_in, added_in, lacks_welcome, .. } = learned;
         added_in.into_iter().for_each(|first| self.note_joins(group, first..=standing.epoch));
         if lacks_welcome {
             self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
         }
         self.shared.set_standing(group, standing);
+        self.review_embargoes(learned);
         self.cuts.note_epoch(&self.shared, group);
         self.feed.note_change(&mut self.shared, &Topic::of_group(group));
         if standing.is_deleted || revoked_in.is_some() {
@@ -203,6 +206,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn spawn(&mut self, job: epochs::Job) {
         self.jobs.push(self.cx, Output::Job(Job(Work::Epoch(Box::new(job)))));
+    }
+
+    fn oldest_embargo(&self, group: GroupId) -> Option<u64> {
+        Embargoes::load(self.store, group).oldest()
     }
 
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {

@@ -105,6 +105,7 @@ pub struct Owner<S> {
     trims: Trims,
     /// The groups that have added users, with when this node learned of it.
     joins: VecDeque<(Time, GroupId)>,
+    lift_questions: retention::lift_questions::LiftQuestions,
     /// While a late answer to a pull is being stored: the boards that it has added to.
     late_boards: Option<Vec<BoardId>>,
     erasing: Erasing,
@@ -137,6 +138,7 @@ impl<S: Store> Owner<S> {
         let mut owner = Owner {
             cuts: CutQueue::default(),
             joins: VecDeque::new(),
+            lift_questions: Default::default(),
             late_boards: None,
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
@@ -260,6 +262,9 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
+            PeerMessage::LiftWanted { board, user, waited_ms } => {
+                self.shared.ask_for_lift(board, user, waited_ms)
+            }
             PeerMessage::AskEndorsement(statement) => self.shared.endorse(from, statement),
             PeerMessage::Endorsement(endorsement) => self.shared.handle_endorsement(endorsement),
             PeerMessage::AskNews { session, nonce, groups } => self.tell_news(from, session, nonce, &groups),

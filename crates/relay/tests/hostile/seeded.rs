@@ -168,7 +168,7 @@ impl Attacker {
                 let Arena { mal, rig, .. } = &mut self.arena;
                 vec![Intent::sign(&mal.identity, group, epoch, action, &mut rig.rng).record().to_vec()]
             }
-            Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) => {
+            Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) | Topic::Lifts(_) => {
                 let spared = self.count(1_900);
                 vec![self.arena.revocation(spared)]
             }

@@ -25,6 +25,7 @@ fn holdings(world: &mut World, relay: RelayId, group: GroupId) -> BTreeMap<Strin
             Topic::Intents(_) => "intents",
             Topic::Keys(_) => "keys",
             Topic::Inbox(_) => "inbox",
+            Topic::Lifts(_) => "lifts",
             Topic::Group(_) => unreachable!("it has no records"),
         };
         for span in store.logs(&topic) {

@@ -121,9 +121,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut boards = BTreeSet::from([group.first_board()]);
         if self.spaces.lists.is_space(group) {
             let context = &self.core.context;
-            let shared = context.sharing.keys().copied().filter(|id| context.is_sharing(*id));
             boards.extend(self.spaces.open.range(group.boards()));
-            boards.extend(self.ledger_boards().chain(shared).filter(|id| id.group == group));
+            boards.extend(self.ledger_boards().filter(|id| id.group == group));
+            boards.extend(context.boards_being_shared(group));
             boards.extend(context.rows.boards_in(Table::Renewals, group));
             boards.extend(self.spaces.checks.running_in(group));
         }
@@ -132,9 +132,10 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// The group's epoch, or what the relay has said of it, has changed. Returns the active boards.
     pub(super) fn touch_group(&mut self, group: GroupId) -> BTreeSet<BoardId> {
+        let is_lifting = self.core.context.embargoes.are_in(group);
         let (boards, agenda) = (self.active_boards(group), &mut self.core.context.agenda);
         boards.iter().for_each(|id| agenda.touch(Topic::Board(*id)));
-        if self.spaces.lists.is_space(group) {
+        if self.spaces.lists.is_space(group) || is_lifting {
             agenda.touch(Topic::Group(group));
         }
         boards
@@ -163,6 +164,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub(super) fn attend_to_space(&mut self, group: GroupId) {
         self.advance_share(group);
+        self.advance_embargoes(group);
         self.spaces.lists.advance(&mut self.core, group, self.spaces.watched.contains(&group));
     }
 

@@ -57,7 +57,13 @@ impl<S: Store, D: Document> Device<S, D> {
             let earned =
                 Vec::from_iter(done.iter().filter_map(|id| Some(context.sharing.get(id)?.well_spent)));
             if is_hurried {
-                boards.iter().rev().take(HURRIED_AT_ONCE).for_each(|id| context.hurry_sharing(*id));
+                let wanted = context.embargoes.wanted(group);
+                boards
+                    .iter()
+                    .rev()
+                    .take(HURRIED_AT_ONCE)
+                    .chain(&wanted)
+                    .for_each(|id| context.hurry_sharing(*id));
             } else if can_present(context) && earned.contains(&Duration::ZERO) {
                 share.until = Time(0);
             } else {
@@ -107,6 +113,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.checks.are_done_in(group)
     }
 
+    /// A newcomer is likeliest to open the last of them, which are prepared first.
     fn boards_to_renew(&self, group: GroupId) -> Vec<BoardId> {
         if !self.spaces.lists.is_space(group) {
             return Vec::new();
@@ -120,6 +127,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut all = touched_boards(rows, group);
         all.extend(proven.map(|(id, _)| id).chain(stored.iter().copied()).chain([group.index()]));
         all.retain(|id| *id == group.index() || !stored.contains(id) || may_have_residue(id));
-        all.into_iter().filter(|id| !id.is_first()).collect()
+        let mut all = Vec::from_iter(all.into_iter().filter(|id| !id.is_first()));
+        all.sort_by_cached_key(|id| {
+            (*id == group.index(), Listed::load(rows, *id).map(|it| it.edited_unix_s))
+        });
+        all
     }
 }

@@ -80,6 +80,9 @@ impl Allowances {
             if topic == Topic::Inbox(caller.user) { MAX_LABEL_BYTES } else { MAX_INVITATION_BYTES };
         let is_invitation = matches!(topic, Topic::Inbox(recipient)
             if bytes as u64 <= count * free_bytes as u64 && shared.record_count(Topic::Keys(recipient)) > 0);
+        let is_invitation = is_invitation
+            || matches!(topic, Topic::Lifts(group)
+                if bytes as u64 <= count * free_bytes as u64 && shared.embargoes(group).oldest().is_some());
         // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
         if !is_invitation && self.writing(shared, user).is_spent && is_spent(shared, user, Account::Bytes) {
             return Err(refusal(shared, "what one user may store in a month"));

@@ -21,6 +21,7 @@ impl Erasing {
     }
 
     pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        shared.forget_embargoes(group);
         Table::Cuts.delete(&mut shared.store, &group.0);
         Table::Boards.delete(&mut shared.store, &group.0);
         erase_rows(shared, group.first_board());

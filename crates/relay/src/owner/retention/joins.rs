@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use tessellate_group::Roster;
 use tessellate_storage::Store;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::{Head, Heads, LogId, head_of, records_under};
@@ -94,14 +95,21 @@ impl<S: Store> Owner<S> {
         shared.put_off_survey_if_empty(board, epoch);
         let mut survey = shared.topic(&Topic::Board(board)).survey.take().unwrap_or_default();
         let joined = seated.unwrap_or(epoch).min(epoch);
-        let is_put_off = joined <= survey.put_off_in;
+        let lifted = shared.lifted_records(board, *epochs.start()..=joined);
+        let is_put_off = joined <= survey.put_off_in && lifted == 0;
         if !is_put_off && joined > survey.epoch {
             let (id, began, put_off_in) = (shared.cx.random(), shared.cx.now(), survey.put_off_in);
             *survey = Survey { epoch, id, began, put_off_in, ..Survey::default() };
         }
         let is_complete = is_put_off || survey.advance(shared, board);
         shared.topic(&Topic::Board(board)).survey = Some(survey);
-        is_complete.then_some(()).ok_or(SURVEYING)
+        // The records under a lift's snapshot may be as young as the add, so nothing would stop their live delivery.
+        let lacks_lifted = lifted > 0
+            && !shared.has_snapshot_of(board, lifted)
+            && self
+                .stored_joins(board.group)
+                .is_some_and(|joins| !self.has_heard(MAJORITY - 1, board, &joins));
+        (is_complete && !lacks_lifted).then_some(()).ok_or(SURVEYING)
     }
 
     /// Call it before a member is given stored records.
@@ -143,8 +151,7 @@ impl<S: Store> Owner<S> {
             return false;
         }
         let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group));
-        let named = roster.and_then(|roster| roster.renewed_records(board.key));
-        named.is_none_or(|records| records > 0 && !self.shared.has_snapshot_of(board, records))
+        !self.shared.has_named_renewal(board, roster.as_ref())
     }
 
     /// Whether so many peers' snapshots have been taken in since the joins.
@@ -227,6 +234,13 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
+    /// Whether this node is sure to have the latest snapshot that an add, a link or a lift has followed.
+    pub(super) fn has_named_renewal(&mut self, board: BoardId, roster: Option<&Roster>) -> bool {
+        let named = roster.and_then(|roster| roster.renewed_records(board.key));
+        let named = named.map(|records| records.max(self.lifted_records(board, 0..=u64::MAX)));
+        named.is_some_and(|records| records == 0 || self.has_snapshot_of(board, records))
+    }
+
     /// Whether a snapshot on offer covers so many records, and they are all here. Others would be delivered live.
     fn has_snapshot_of(&mut self, board: BoardId, records: u64) -> bool {
         let snapshots = self.snapshots_of(board);

@@ -177,9 +177,12 @@ impl<S: Store> Shared<S> {
     /// For each presented snapshot, the other writing users that have joined before it, if there are any. Later users only
     /// repeat what it says, so it takes one of these to confirm a snapshot.
     pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Vec<Set<UserId>> {
+        let latest = self.before_embargoes(board, u64::MAX);
         let of_one = |&(presenter, epoch): &(DeviceId, u64)| {
             let mut earlier = writers_joinings(roster);
-            earlier.retain(|user, joined| *joined <= epoch && Some(*user) != roster.user_of(presenter));
+            earlier.retain(|user, joined| {
+                *joined <= epoch.min(latest) && Some(*user) != roster.user_of(presenter)
+            });
             Set::from_iter(earlier.into_keys())
         };
         self.history(board).presenters.iter().map(of_one).filter(|users| !users.is_empty()).collect()

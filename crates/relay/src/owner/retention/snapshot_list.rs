@@ -57,6 +57,9 @@ pub struct Snapshot {
     /// It is only presented, and its blob is freed or about to be.
     #[serde(skip)]
     pub is_spent: bool,
+    /// The joining of the first users for whom it counts as older, since it has served to [lift](super::embargoes) their embargo.
+    #[serde(skip)]
+    pub precedes: Option<u64>,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -89,6 +92,7 @@ impl Snapshots {
                 is_freed,
                 is_presented: false,
                 is_spent: false,
+                precedes: None,
                 sorted_covers,
             });
             self.0.len() - 1
@@ -214,11 +218,12 @@ impl Snapshot {
             && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
-    /// In which it was computed. Nothing that it covers is later.
+    /// Those who have joined since get nothing that it covers. It is the one in which it was computed, unless a lift says otherwise.
     pub fn epoch(&self) -> u64 {
         let signed_in =
             || self.records.iter().filter_map(|record| Header::of(record)).map(|header| header.epoch).min();
-        self.notice.inputs.as_ref().map(|inputs| inputs.epoch).or_else(signed_in).unwrap_or(0)
+        let epoch = self.notice.inputs.as_ref().map(|inputs| inputs.epoch).or_else(signed_in).unwrap_or(0);
+        self.precedes.map_or(epoch, |joined| epoch.min(joined.saturating_sub(1)))
     }
 
     /// In order, and with the retired logs.

@@ -386,7 +386,7 @@ fn record_weight(shared: &mut Shared<impl Store>, board: BoardId) -> u64 {
 }
 
 /// Relays wait for different lengths, so that usually only one of them asks.
-fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
+pub(super) fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
     (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31] ^ board.key.0[15])) % RELAYS as u64
 }
 
@@ -450,6 +450,7 @@ fn pick_a_writer(
     let fit = listeners(shared, board).into_iter().filter(|(_, seat)| is_fit(*seat));
     let mut callers: Vec<_> = fit.map(|(caller, _)| caller).collect();
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
+    shared.leave_out_embargoed(board, &mut callers);
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
         let may_second = shared.seconders(board, *author, snapshot.is_presented);
         callers.retain(|caller| may_second(caller.device));

@@ -91,6 +91,7 @@ impl<S: Store> Shared<S> {
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
         let mut snapshots: Snapshots = self.heavy_row(Table::Snapshots, board.group, &board.to_bytes());
         snapshots.0.iter_mut().for_each(|one| one.is_presented = one.presentation(board).is_some());
+        self.date_by_lifts(board, &mut snapshots);
         for one in snapshots.0.iter_mut().filter(|one| one.is_only_presented()) {
             one.is_spent =
                 self.is_dropped(board, one.notice.blob) || self.awaits_trim(board, one.notice.blob);
@@ -257,12 +258,17 @@ impl<S: Store> Owner<S> {
             if snapshot.is_presented {
                 self.shared.seek_endorsements(board, snapshot);
             }
-            self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(snapshot));
+            let notice = snapshot.notice.clone();
             // A confirmation may be on its way, so they too get a grace period. It takes no room from edits.
             for spent in self.shared.spend_presentations(board, &mut snapshots) {
                 self.trims.schedule(&mut self.shared, board, spent);
             }
-            return self.shared.save_snapshots(board, snapshots);
+            // Who may confirm a presented one depends on its being listed.
+            self.shared.save_snapshots(board, snapshots);
+            if let Some(listed) = self.shared.snapshots_of(board).0.iter().find(|one| one.notice == notice) {
+                self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(listed));
+            }
+            return;
         }
         self.shared.seek_endorsements(board, snapshot);
         self.trims.schedule(&mut self.shared, board, blob);

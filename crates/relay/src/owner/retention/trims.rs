@@ -116,7 +116,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let last = applied.notice.releases.get(MAX_RELEASES - 1);
     shared.set_more_to_free(board, last.is_some_and(|last| !shared.is_dropped(board, *last)));
 
-    let epoch = snapshots.hiding_epoch(&applied);
+    let epoch = shared.before_embargoes(board, snapshots.hiding_epoch(&applied));
     let is_replaced = |old: &mut Snapshot| applied.replaces(old) && (may_cut || !old.is_only_presented());
     let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., is_replaced).collect();
     let (earlier, unconfirmed): (Vec<_>, Vec<_>) = replaced.into_iter().partition(|old| old.is_confirmed);

@@ -86,6 +86,7 @@ impl<S: Store> Owner<S> {
             Topic::Board(BoardId { group, .. })
             | Topic::Intents(group)
             | Topic::Group(group)
+            | Topic::Lifts(group)
             | Topic::Blob(BoardId { group, .. }, _) => {
                 self.check_access(caller, group, Access::Read)?;
                 if self.shared.epochs.is_suspended(group, caller.device) {
@@ -139,6 +140,7 @@ impl<S: Store> Owner<S> {
                 (Err(refusal), _) => return Err(refusal),
                 (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
                 _ => {
+                    self.check_embargo(caller.device, topic)?;
                     self.check_newcomers_fetch(caller.device, topic, &cursor)?;
                     self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?
                 }
@@ -217,6 +219,7 @@ impl<S: Store> Owner<S> {
             Topic::Board(board) | Topic::Blob(board, _) => {
                 self.check_access(caller, board.group, Access::Write)?
             }
+            Topic::Lifts(group) => self.check_access(caller, group, Access::Write)?,
             Topic::Keys(user) if user == caller.user => {}
             _ => return Err(Refusal::Malformed("this topic's records cannot be recalled".into())),
         }
@@ -248,6 +251,9 @@ impl<S: Store> Owner<S> {
         // A removal evicts only a group's and its boards' listeners, so the other private topics give no more than hints.
         let is_live =
             interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Group(_) | Topic::Keys(_));
+        if is_live && verdict.is_ok() && self.seat_if_embargoed(caller, topic) {
+            return Ok(());
+        }
         let verdict =
             verdict.and_then(|()| if is_live { self.check_newcomer(caller.device, topic) } else { Ok(()) });
         let is_member = verdict.is_ok();
@@ -298,6 +304,9 @@ impl<S: Store> Owner<S> {
             Some(board) => self.ask_subscriber(board),
             None => self.ask_newly_come(group),
         }
+        if is_member && topic == Topic::of_group(group) {
+            self.shared.ask_about_abandoned_embargoes(caller, group);
+        }
         Ok(())
     }
 
@@ -334,7 +343,8 @@ impl<S: Store> Owner<S> {
         topic: Topic,
         records: &Records,
     ) -> Result<u64, Refusal> {
-        if self.reserve.is_reached() && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
+        if self.reserve.is_reached() && !matches!(topic, Topic::Intents(_) | Topic::Keys(_) | Topic::Lifts(_))
+        {
             return Err(Refusal::DiskFull);
         }
         if self.origin.is_saturated()
@@ -419,6 +429,10 @@ impl<S: Store> Owner<S> {
             }
             (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => Ok(()),
             (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
+            (Topic::Lifts(group), Kind::Mail) if is_own => {
+                self.check_access(caller, group, Access::Write)?;
+                self.shared.check_lift(group, &record)
+            }
             _ => Err(misplaced()),
         }
     }

@@ -1,5 +1,6 @@
 //! Snapshots and trimming never lose a saved edit.
 
+mod embargoes;
 mod endorsements;
 mod freeing;
 mod loose_ends;

@@ -743,7 +743,7 @@ fn a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space() {
     }
     crate::move_to(&mut world, guest, relay(4));
     crate::pin(&mut world, guest, relay(4));
-    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Admin });
     world.run_until("it has joined", |world| world.is_member(guest, group));
     (0..4).for_each(|other| world.cut(relay(4), relay(other)));
     world.run_for(ms(5_000));

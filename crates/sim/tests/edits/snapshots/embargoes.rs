@@ -1,0 +1,363 @@
+//! An add commits without waiting for snapshots, and its user gets no board until that is free of deleted content.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::Code;
+use tessellate_device::membership::{Change, ChangeId, Role};
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, nth_board, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::lift::Lift;
+use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{BoardId, DeviceId, Features, GroupId, SecretKey, StreamId, Topic, encode};
+
+use super::presenting::with_absent_writer;
+use super::renewing::{SECRET, has_read_secret, type_and_delete, withhold_records, world};
+use super::{ask_for_snapshot, notice_from, parse_notice, write};
+use crate::liars::tell_in;
+use crate::trimmed::newcomers::pry;
+use crate::{add_member, await_key, meter, move_to, pin, request_from, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn ask_to_add(world: &mut World, admin: Dev, group: GroupId, guest: Dev, role: Role) -> ChangeId {
+    world.change(admin, group, Change::Add { users: vec![world.user(guest)], role })
+}
+
+/// The admin is switched off before any snapshot or lift of its has left.
+fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> (Dev, ChangeId) {
+    let [guest] = world.add_users();
+    world.tamper(move |packet| match request_from(packet, admin) {
+        Some(Request::Submit { topic: Topic::Lifts(_) | Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let change = ask_to_add(world, admin, group, guest, role);
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    assert_eq!(world.outcome(admin, change), None, "the add ends before its user can read");
+    world.kill(admin);
+    world.stop_tampering();
+    (guest, change)
+}
+
+/// The admin has deleted something on each, in this order, and has closed them.
+fn space(world: &mut World, admin: Dev, group: GroupId, count: usize) -> Vec<BoardId> {
+    let boards = Vec::from_iter((1..=count).map(|number| nth_board(group, number)));
+    for some in boards.chunks(16) {
+        some.iter().for_each(|board| world.open(admin, *board));
+        for value in [SECRET, "for everyone"] {
+            some.iter().for_each(|board| _ = world.set(admin, *board, "note", value));
+            world.run_for(ms(1_500));
+        }
+        some.iter().for_each(|board| world.close(admin, *board));
+    }
+    boards
+}
+
+fn lifts_from(admin: Dev) -> impl Fn(&Packet) -> usize {
+    move |packet| {
+        matches!(request_from(packet, admin), Some(Request::Submit { topic: Topic::Lifts(_), .. })).into()
+    }
+}
+
+#[test]
+fn an_add_to_a_large_space_commits_at_once_and_any_board_follows_on_demand() {
+    let mut world = world(1);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let boards = space(&mut world, ann, group, 240);
+    move_to(&mut world, guest, relay(3));
+    let (began, change) = (world.now(), ask_to_add(&mut world, ann, group, guest, Role::Editor));
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    let joined = world.now();
+    world.open(guest, boards[0]);
+    await_key(&mut world, guest, boards[0], "note");
+    assert!(joined - began < ms(1_500), "it joins after {:?}", joined - began);
+    assert!(world.now() - joined < ms(3_000), "it reads after {:?}", world.now() - joined);
+    assert_eq!(world.outcome(ann, change), None, "the other boards cannot be ready yet");
+    world.await_outcome(ann, change).unwrap();
+    world.kill(ann);
+    for board in boards {
+        world.open(guest, board);
+        await_key(&mut world, guest, board, "note");
+        world.close(guest, board);
+    }
+    assert!(!world.has_ever_stored(guest, SECRET));
+}
+
+#[test]
+fn a_sharer_that_stops_halfway_has_opened_the_newest_boards_and_goes_on_later() {
+    let mut world = world(2);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let boards = space(&mut world, ann, group, 128);
+    let (lifts, change) =
+        (meter(&mut world, lifts_from(ann)), ask_to_add(&mut world, ann, group, guest, Role::Viewer));
+    world.run_until("some boards are ready", |_| lifts.get() > 0);
+    world.run_for(ms(500));
+    world.kill(ann);
+    [boards[0], boards[127]].into_iter().for_each(|board| world.open(guest, board));
+    world.run_for(MINUTE);
+    assert!(world.board(guest, boards[0]).is_empty() && !world.board(guest, boards[127]).is_empty());
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    await_key(&mut world, guest, boards[0], "note");
+    assert!(!world.has_ever_stored(guest, SECRET));
+}
+
+#[test]
+fn admins_that_add_at_once_share_a_few_snapshots() {
+    let mut world = world(3);
+    let (([ann], group), guests) = (team(&mut world), world.add_users::<12>());
+    let admins = Vec::from_iter((0..12).map(|nth| add_member(&mut world, ann, group, nth % 5, Role::Admin)));
+    admins.iter().chain(&guests).for_each(|device| world.open(*device, group));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(2_000));
+    let (snapshots, authors) = (Rc::new(RefCell::new(BTreeSet::new())), admins.clone());
+    let seen = snapshots.clone();
+    world.tamper(move |packet| {
+        let notices = authors.iter().filter_map(|admin| notice_from(packet, *admin));
+        seen.borrow_mut().extend(notices.map(|notice| parse_notice(notice).blob));
+        Fate::Deliver
+    });
+    let began = world.now();
+    let changes = admins
+        .iter()
+        .zip(guests)
+        .map(|(admin, guest)| (*admin, ask_to_add(&mut world, *admin, group, guest, Role::Editor)));
+    let changes = Vec::from_iter(changes);
+    world.run_until("all have joined", |world| guests.iter().all(|guest| world.is_member(*guest, group)));
+    assert!(world.now() - began < ms(2_000), "they join after {:?}", world.now() - began);
+    changes.into_iter().for_each(|(admin, change)| _ = world.await_outcome(admin, change).unwrap());
+    assert!(snapshots.borrow().len() <= 3, "{} snapshots", snapshots.borrow().len());
+    assert!(guests.into_iter().all(|guest| !has_read_secret(&mut world, guest, group)));
+}
+
+#[test]
+fn no_relay_serves_a_user_whose_sharer_has_vanished_even_after_a_refill() {
+    let mut setup = Setup::new(4);
+    setup.limits.keep_epochs_s = 0;
+    let mut world = World::with(setup);
+    world.device_config.membership.checkpoint_every = 2;
+    let ([ann, bob], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, change) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    for _ in 0..8 {
+        world.commit(bob, group, Change::Rotate);
+        world.run_for(ms(5_000));
+    }
+    world.wipe(relay(4));
+    world.start(relay(4));
+    world.run_for(2 * MINUTE);
+    for seat in 0..5 {
+        move_to(&mut world, guest, relay(seat));
+        assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
+    }
+    world.open(guest, group);
+    world.run_for(MINUTE);
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn another_admin_takes_over_from_a_sharer_that_has_vanished() {
+    for is_guest_waiting in [true, false] {
+        let mut world = world(5);
+        let ([ann], group) = team(&mut world);
+        let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+        type_and_delete(&mut world, ann, group);
+        let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Viewer);
+        if !is_guest_waiting {
+            world.run_for(11 * MINUTE);
+            world.restart(bea);
+            world.run_for(MINUTE);
+            world.kill(bea);
+        }
+        world.open(guest, group);
+        assert!(world.run_within(ms(10_000), |world| !world.board(guest, group).is_empty()));
+        assert!(!has_read_secret(&mut world, guest, group));
+    }
+}
+
+/// It is younger than the add, so its own epoch would hide nothing.
+#[test]
+fn a_snapshot_that_is_trimmed_by_during_the_embargo_hides_its_records_at_any_relay() {
+    let mut setup = Setup::new(6);
+    (setup.limits.trim_grace_s, setup.limits.keep_trimmed_s) = (2, 86_400);
+    let mut world = World::with(setup);
+    let ([ann, bob, _], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, change) = add_and_vanish(&mut world, ann, group, Role::Viewer);
+    ask_for_snapshot(&mut world, bob, 1, group);
+    world.run_for(MINUTE);
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    world.wipe(relay(4));
+    world.start(relay(4));
+    world.run_for(2 * MINUTE);
+    for seat in [0, 4] {
+        [guest, bob].into_iter().for_each(|device| move_to(&mut world, device, relay(seat)));
+        assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
+        assert_eq!(pry(&mut world, bob, Topic::of_group(group)), 2);
+    }
+    // A later snapshot of the same epoch takes nothing from it.
+    write(&mut world, bob, group, 3);
+    ask_for_snapshot(&mut world, bob, 4, group);
+    world.run_for(MINUTE);
+    assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 3);
+}
+
+#[test]
+fn a_relay_that_has_skipped_the_add_still_hides_what_was_presented_for_it() {
+    let mut setup = Setup::new(7);
+    setup.limits.keep_epochs_s = 0;
+    let mut world = World::with(setup);
+    world.device_config.membership.checkpoint_every = 2;
+    let ([ann, _], group) = with_absent_writer(&mut world);
+    let (guest, change) = add_and_vanish(&mut world, ann, group, Role::Viewer);
+    world.forget_row(ann, [&b"_"[..], &Topic::of_group(group).key()].concat());
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    for _ in 0..8 {
+        world.commit(ann, group, Change::Rotate);
+        world.run_for(ms(5_000));
+    }
+    world.wipe(relay(4));
+    world.start(relay(4));
+    world.run_for(2 * MINUTE);
+    move_to(&mut world, guest, relay(4));
+    pin(&mut world, guest, relay(4));
+    assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+/// They were still in the sharer's outbox, and so are no older than the add.
+#[test]
+fn a_relay_that_has_the_lift_and_none_of_the_board_passes_on_no_deleted_edits_later() {
+    let mut world = world(12);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let board = nth_board(group, 1);
+    move_to(&mut world, guest, relay(4));
+    pin(&mut world, guest, relay(4));
+    world.open(ann, board);
+    world.run_for(ms(1_000));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    [SECRET, "for everyone"].into_iter().for_each(|value| _ = world.set(ann, board, "note", value));
+    let change = ask_to_add(&mut world, ann, group, guest, Role::Viewer);
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    world.open(guest, board);
+    world.stop_tampering();
+    withhold_records(&mut world, board, vec![relay(4)]);
+    world.restart(ann);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(ms(5_000));
+    world.stop_tampering();
+    await_key(&mut world, guest, board, "note");
+    assert!(!world.has_ever_stored(guest, SECRET));
+}
+
+#[test]
+fn a_user_under_an_embargo_saves_its_edits_and_is_told_why_it_cannot_read() {
+    let mut world = world(13);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.open(guest, group);
+    world.run_for(ms(2_000));
+    let edit = world.set(guest, group, "early", "what the guest wrote");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(ms(2_000));
+    assert!(world.device(guest).diagnose().iter().any(|it| it.code == Code::AwaitsMember));
+    world.start(ann);
+    assert!(!has_read_secret(&mut world, guest, group));
+    world.settle();
+}
+
+#[test]
+fn a_liar_lifts_no_embargo_at_an_honest_relay() {
+    let mut world = world(8);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Viewer);
+    let (topic, epoch) = (Topic::Lifts(group), world.group(guest, group).unwrap().epoch);
+    let lift = encode(&Lift::of_all(&[(world.user(guest), epoch)], &[])[0]);
+    let key = SecretKey::generate(&mut rand::SeedableRng::seed_from_u64(1));
+    let forged = [world.device_id(ann), DeviceId(key.public().0)].map(|author| {
+        Record::author(
+            &topic,
+            Header { kind: Kind::Mail, epoch, author, stream: StreamId([0; 8]), sequence: 0 },
+            &lift,
+            &key,
+        )
+    });
+    let (log, records) = (LogId { relay: relay(4), run: 1 }, forged.into_iter().collect());
+    world.distrust(relay(4));
+    tell_in(&mut world, relay(1), topic, Run { log, after: Head::START, records }, Vec::new());
+    world.run_for(ms(5_000));
+    let owner = world.federation().owner(relay(1), group.shard());
+    assert_eq!(world.store(owner).logs(&topic)[0].head.position, 2);
+    move_to(&mut world, guest, relay(1));
+    assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
+}
+
+/// The member could otherwise no longer check what the admin's snapshot has made of its edits.
+#[test]
+fn a_liar_that_asks_for_a_needless_lift_hides_nothing_from_a_member() {
+    let mut world = world(9);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let from = world.federation().owner(relay(0), group.shard()).into();
+    let message =
+        Message::ToDevice(ToDevice::LiftWanted { board: group.first_board(), user: world.user(bob) });
+    let lifts = meter(&mut world, lifts_from(ann));
+    for _ in 0..5 {
+        world.inject(Packet { from, to: ann.into(), message: message.clone() });
+        world.run_for(ms(10_000));
+    }
+    assert_eq!(lifts.get(), 1);
+    world.kill(ann);
+    world.start(bob);
+    world.run_for(ms(2_000));
+    assert!(pry(&mut world, bob, Topic::of_group(group)) >= 3);
+}
+
+#[test]
+fn the_boards_are_not_lost_when_the_only_admin_left_is_under_an_embargo() {
+    let mut world = world(10);
+    let ([ann], group) = team(&mut world);
+    let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.run_for(ms(2_000));
+    world.commit(bea, group, Change::SetRole { user: world.user(guest), role: Role::Admin });
+    world.run_for(ms(2_000));
+    world.kill(bea);
+    world.commit(guest, group, Change::Remove { user: world.user(ann) });
+    assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
+    world.commit(guest, group, Change::Remove { user: world.user(bea) });
+    world.open(guest, group);
+    await_key(&mut world, guest, group, "note");
+}
+
+#[test]
+fn an_add_waits_for_its_snapshot_if_it_makes_an_admin_or_relays_keep_no_embargoes() {
+    for (role, features) in [(Role::Admin, Features::of_federation()), (Role::Editor, Features::SAFEGUARDS)] {
+        let mut world = World::with(Setup { features, ..Setup::new(11) });
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        type_and_delete(&mut world, ann, group);
+        world.tamper(
+            move |packet| if notice_from(packet, ann).is_some() { Fate::Drop } else { Fate::Deliver },
+        );
+        let change = ask_to_add(&mut world, ann, group, guest, role);
+        world.run_for(ms(20_000));
+        assert!(!world.is_member(guest, group));
+        world.stop_tampering();
+        world.open(guest, group);
+        world.await_outcome(ann, change).unwrap();
+        assert!(!has_read_secret(&mut world, guest, group));
+    }
+}
