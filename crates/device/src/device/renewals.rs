@@ -9,6 +9,7 @@ use super::Device;
 use crate::board::{Board, has_come};
 use crate::context::{Context, Standing};
 use crate::membership::Role;
+use crate::reading::listed::Listed;
 use crate::rows::Table;
 use crate::timers::{SHARED_WITHIN, TRY_AGAIN_AFTER};
 use crate::{Document, Store};
@@ -18,8 +19,8 @@ use crate::{Document, Store};
 pub(crate) struct Sharing {
     /// Those before this one have been asked for.
     asked: u64,
-    /// The same when the present renewal began, and when that was.
-    serving: Option<(u64, Time)>,
+    /// The same when the present renewal began, when that was, and how often relays had listed the board.
+    serving: Option<(u64, Time, Option<u64>)>,
     /// Those before this one may be signed.
     done: u64,
     /// How long the last renewal took, if it left no deleted content.
@@ -115,7 +116,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let is_hurried = context.is_sharing_in_a_hurry(id);
         let sharing = context.sharing.entry(id).or_default();
-        let (asked, began) = *sharing.serving.get_or_insert((sharing.asked, now));
+        let listings = || Listed::load(&context.rows, id).map(|listed| listed.listings);
+        let (asked, began, listings) =
+            *sharing.serving.get_or_insert_with(|| (sharing.asked, now, listings()));
         let is_over = is_needless
             || match self.boards.get_mut(&id) {
                 // A liar's stories can keep every fold from ending, and it could hand out the records anyway.
@@ -138,6 +141,9 @@ impl<S: Store, D: Document> Device<S, D> {
             sharing.well_spent = if is_clean { now - began } else { Duration::ZERO };
             context.agenda.touch(topic);
             context.embargoes.note_prepared(id);
+            if is_clean && !is_needless && listings.is_some() {
+                Listed::change(&mut context.rows, id, |listed| listed.shared_after = listings);
+            }
             self.boards.get_mut(&id).into_iter().for_each(Board::end_share);
             self.core.context.agenda.touch(Topic::Group(id.group));
             self.core.membership.resume_wishes(id.group);

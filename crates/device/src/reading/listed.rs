@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{BoardId, GroupId, RelaySet};
 
 use crate::Store;
-use crate::rows::{Rows, Table};
+use crate::rows::{Rows, Table, or_default};
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listed {
@@ -16,6 +16,12 @@ pub(crate) struct Listed {
     /// It has a record that a writer has signed, so no relay has made it up.
     pub is_proven: bool,
     pub is_kept_current: bool,
+    /// How often relays have listed it.
+    #[serde(deserialize_with = "or_default")]
+    pub listings: u64,
+    /// The same when a share last began that read it and left no deleted content. Its mark as unread says nothing of that.
+    #[serde(deserialize_with = "or_default")]
+    pub shared_after: Option<u64>,
 }
 
 impl Listed {

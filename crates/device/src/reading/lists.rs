@@ -295,6 +295,7 @@ impl List {
                 listed.edited_unix_s = listed.edited_unix_s.max(news.edited_unix_s.min(today));
                 listed.listed_by.insert(signer);
                 listed.unchecked.insert(signer);
+                listed.listings += 1;
             });
             boards.push(board);
         }

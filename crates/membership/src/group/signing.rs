@@ -82,17 +82,6 @@ impl Group {
                 {
                     return false;
                 }
-                if let Some(user) =
-                    wish.goal.may_embargo(context.host).filter(|_| can_spread_lifts(context.host))
-                {
-                    context.host.foresee_embargo(
-                        self.id(),
-                        *has_rivals.get_or_insert_with(|| self.has_many_admins()),
-                    );
-                    embargoed.insert(*id);
-                    return self.embargo_at(user).is_some_and(|at| context.host.clock().now < at)
-                        && !*has_residue.get_or_insert_with(|| context.host.knows_of_residue(self.id()));
-                }
                 is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
                 // The removal of the user who has yet to be added shuts out nobody by going first.
                 let is_overtaken = later()
@@ -103,6 +92,19 @@ impl Group {
                     || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
                 // The device may have yet to read a deletion, and a moment of membership is enough to read under it.
                 overtaken.extend(is_overtaken.then_some(*id));
+                if let Some(user) = wish
+                    .goal
+                    .may_embargo(context.host)
+                    .filter(|_| !is_overtaken && can_spread_lifts(context.host))
+                {
+                    context.host.foresee_embargo(
+                        self.id(),
+                        *has_rivals.get_or_insert_with(|| self.has_many_admins()),
+                    );
+                    embargoed.insert(*id);
+                    return self.embargo_at(user).is_some_and(|at| context.host.clock().now < at)
+                        && !*has_residue.get_or_insert_with(|| context.host.knows_of_residue(self.id()));
+                }
                 true
             };
             if wish.intent.is_none()

@@ -121,7 +121,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let rows = &self.core.context.rows;
         let stored = BTreeSet::from_iter(rows.boards_in(Table::Residue, group));
         let may_have_residue = |id: &BoardId| {
-            self.boards.contains_key(id) || has_residue(rows, *id) || !is_read_through(rows, *id)
+            let is_as_shared =
+                || Listed::load(rows, *id).is_some_and(|it| it.shared_after == Some(it.listings));
+            self.boards.contains_key(id)
+                || has_residue(rows, *id)
+                || !is_read_through(rows, *id) && !is_as_shared()
         };
         let proven = Listed::of_group(rows, group).into_iter().filter(|(_, listed)| listed.is_proven);
         let mut all = touched_boards(rows, group);

@@ -284,7 +284,7 @@ impl<S: Store> Owner<S> {
             lift.rest.as_ref().is_some_and(|keys| keys.contains(&board.key))
                 || lift.boards.iter().any(|(key, _)| *key == board.key)
         };
-        let further = self.shared.further_boards.range(group.boards()).copied();
+        let further = self.shared.logs.further_boards_of(group);
         let mut surveyed = Vec::from_iter([group.first_board()].into_iter().chain(further).filter(is_opened));
         surveyed.retain(|board| {
             self.shared.logs.get(&Topic::Board(*board)).is_some_and(|it| it.survey.is_some())

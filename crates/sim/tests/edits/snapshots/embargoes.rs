@@ -19,7 +19,7 @@ use super::renewing::{SECRET, has_read_secret, type_and_delete, withhold_records
 use super::{ask_for_snapshot, notice_from, parse_notice, write};
 use crate::liars::tell_in;
 use crate::trimmed::newcomers::pry;
-use crate::{add_member, await_key, meter, move_to, pin, request_from, team};
+use crate::{add_member, await_key, meter, move_to, pin, request_from, subscribed_by, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -101,6 +101,29 @@ fn a_sharer_that_stops_halfway_has_opened_the_newest_boards_and_goes_on_later() 
     assert!(world.board(guest, boards[0]).is_empty() && !world.board(guest, boards[127]).is_empty());
     world.start(ann);
     world.await_outcome(ann, change).unwrap();
+    await_key(&mut world, guest, boards[0], "note");
+    assert!(!world.has_ever_stored(guest, SECRET));
+}
+
+#[test]
+fn an_admin_reads_an_unread_board_again_only_if_it_has_been_edited_since_the_last_add() {
+    let mut world = world(14);
+    let ([ann], group) = team(&mut world);
+    let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+    let boards = space(&mut world, ann, group, 8);
+    add_member(&mut world, bea, group, 3, Role::Viewer);
+    world.run_for(MINUTE);
+    space(&mut world, ann, group, 1);
+    world.kill(ann);
+    let untouched = boards[1..].to_vec();
+    let opened = meter(&mut world, move |packet| {
+        subscribed_by(packet, bea)
+            .filter(|topic| topic.board().is_some_and(|id| untouched.contains(&id)))
+            .count()
+    });
+    let guest = add_member(&mut world, bea, group, 3, Role::Viewer);
+    assert_eq!(opened.get(), 0);
+    world.open(guest, boards[0]);
     await_key(&mut world, guest, boards[0], "note");
     assert!(!world.has_ever_stored(guest, SECRET));
 }

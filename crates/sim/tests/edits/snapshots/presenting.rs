@@ -367,23 +367,16 @@ fn so_does_a_link_whose_deleter_has_gone_at_once() {
 
 #[test]
 fn an_add_that_its_admins_leave_overtakes_gives_away_no_unread_deletion() {
-    for role in [Role::Admin, Role::Viewer] {
-        let mut world = world(14);
-        let (([bob, cat], group), [guest]) = (team(&mut world), world.add_users());
-        let ann = add_member(&mut world, bob, group, 2, Role::Admin);
-        world.close(ann, group);
-        type_and_delete(&mut world, bob, group);
-        world.run_for(ms(2_000));
-        let add = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role });
-        world.change(ann, group, Change::Leave);
-        world.change(ann, group, Change::Remove { user: world.user(cat) });
-        world.open(guest, group);
-        let outcome = world.await_outcome(ann, add);
-        match role {
-            Role::Admin => assert!(outcome.is_err(), "the guest is let in without a renewal"),
-            _ => assert!(outcome.is_ok() && !has_read_secret(&mut world, guest, group)),
-        }
-    }
+    let mut world = world(14);
+    let (([bob, cat], group), [guest]) = (team(&mut world), world.add_users());
+    let ann = add_member(&mut world, bob, group, 2, Role::Admin);
+    world.close(ann, group);
+    type_and_delete(&mut world, bob, group);
+    world.run_for(ms(2_000));
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.change(ann, group, Change::Leave);
+    world.change(ann, group, Change::Remove { user: world.user(cat) });
+    assert!(world.await_outcome(ann, add).is_err(), "the guest is let in without a renewal");
 }
 
 #[test]
