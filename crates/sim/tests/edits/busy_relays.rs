@@ -26,8 +26,12 @@ fn assert_seen_within_a_second(office: &mut Office, seconds: u32) {
 #[test]
 #[should_panic(expected = "an edit stayed unsaved")]
 fn edits_are_saved_promptly_while_far_more_come_than_nodes_can_carry() {
+    (1..4).for_each(assert_saved_promptly_under_overload);
+}
+
+fn assert_saved_promptly_under_overload(seed: u64) {
     const EDITS_PER_S: usize = 200;
-    let mut world = World::new(1);
+    let mut world = World::new(seed);
     let teams = [(); 4].map(|()| team::<5>(&mut world));
     starve_all(&mut world, SHARE);
     let mut unsaved = Vec::new();

@@ -68,6 +68,8 @@ fn a_version_holds_the_attachments_of_its_time_until_it_is_deleted() {
     let later = add_attachment(&mut world, ann, group, 1_000);
     world.close(bob, group);
     [shown, later].into_iter().for_each(|blob| remove_attachment(&mut world, bob, group, blob));
+    // If that was in the version's own second, the first fold only publishes what the version holds.
+    snapshot(&mut world, ann, group);
     erase_what_is_released(&mut world, ann, group);
     assert_eq!([earlier, shown, later].map(|blob| relays_with(&mut world, group, blob)), [0, 5, 0]);
 
