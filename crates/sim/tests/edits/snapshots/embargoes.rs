@@ -116,7 +116,7 @@ fn an_admin_reads_an_unread_board_again_only_if_it_has_been_edited_since_the_las
     space(&mut world, ann, group, 1);
     world.kill(ann);
     let untouched = boards[1..].to_vec();
-    let opened = meter(&mut world, move |packet| {
+    let opened = world.meter_or_none(move |packet| {
         subscribed_by(packet, bea)
             .filter(|topic| topic.board().is_some_and(|id| untouched.contains(&id)))
             .count()
@@ -138,10 +138,9 @@ fn admins_that_add_at_once_share_a_few_snapshots() {
     world.run_for(ms(2_000));
     let (snapshots, authors) = (Rc::new(RefCell::new(BTreeSet::new())), admins.clone());
     let seen = snapshots.clone();
-    world.tamper(move |packet| {
+    world.watch(move |packet| {
         let notices = authors.iter().filter_map(|admin| notice_from(packet, *admin));
         seen.borrow_mut().extend(notices.map(|notice| parse_notice(notice).blob));
-        Fate::Deliver
     });
     let began = world.now();
     let changes = admins
@@ -152,7 +151,7 @@ fn admins_that_add_at_once_share_a_few_snapshots() {
     world.run_until("all have joined", |world| guests.iter().all(|guest| world.is_member(*guest, group)));
     assert!(world.now() - began < ms(2_000), "they join after {:?}", world.now() - began);
     changes.into_iter().for_each(|(admin, change)| _ = world.await_outcome(admin, change).unwrap());
-    assert!(snapshots.borrow().len() <= 3, "{} snapshots", snapshots.borrow().len());
+    assert!((1..=3).contains(&snapshots.borrow().len()), "{} snapshots", snapshots.borrow().len());
     assert!(guests.into_iter().all(|guest| !has_read_secret(&mut world, guest, group)));
 }
 
