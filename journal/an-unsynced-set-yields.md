@@ -15,6 +15,7 @@ Dated clients, contests, postponed edits and their markers took 553 lines in fou
 | Has read a former writer's value of the key, and cannot merge it without a majority | From 2^52, since it may not build on that value |
 
 The edit enters the outbox at once, even before the device has joined. So a backup repeats the same Yjs ids and does no harm, and a refusal is like any other. Markers, contests and dated clients are gone.
+We first overlooked that the outbox lets a stranger's edits go out if it is added later. An old test showed that, and a command now makes such a refusal final.
 
 A command that is still running when two relays save its edit reads them, and repeats the edit if it has lost. It must not repeat over someone who had seen it. A *probe* tells the two apart: the same edit by the next client, which is never sent. It lands just after the edit and all that follows that, so it wins unless an unread value does.
 
@@ -30,7 +31,7 @@ A command that is still running when two relays save its edit reads them, and re
 - An offline `set` of a key that another member has set since the device last read the board has no effect. The command says so when it exits with 3.
 - Of two edits that were both made offline, either may win, and that may be a deleted value.
 - Two unsynced edits whose devices have not seen each other's share a client once in two million pairs, and one of them is then lost. There is no more room below the ids of apps.
-- A removed backup of a release up to 0.7 calls a postponed edit refused even if its original has made it.
+- A removed backup from before its device had joined calls its edits refused, even if its original has saved them. Markers used to tell it.
 
 **What earlier releases left.** Their postponed edits are still made once, on the synced board, over whatever it holds. That code is in the command line now, and the core only stores and counts the rows.
 
