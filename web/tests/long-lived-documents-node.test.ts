@@ -36,7 +36,12 @@ test('a document that has typed ten billion letters goes on saving, and keeps it
     await provider.whenSaved();
   }
   assert.deepEqual([...provider.awareness.getStates()], [[doc.clientID, { name: 'Bot' }]]);
-  assert.equal(documentOf(await provider.board.export()).getMap().get('report'), 10);
+  assert.equal(
+    documentOf(await provider.board.export())
+      .getMap()
+      .get('report'),
+    10,
+  );
 });
 
 test('so does a subdocument', async () => {
@@ -68,7 +73,12 @@ test('edits that are refused for their clock stay on the device, and are in the 
   const next = new TessellateProvider(client, board, new Y.Doc());
   await new Promise((resolve) => next.once('synced', resolve));
   await assert.rejects(next.whenSaved(), { code: 'refused-work' });
-  assert.equal(documentOf(await next.board.export()).getText().toJSON(), doc.getText().toJSON());
+  assert.equal(
+    documentOf(await next.board.export())
+      .getText()
+      .toJSON(),
+    doc.getText().toJSON(),
+  );
 });
 
 test('an edit under ids that the board has used otherwise can be taken out', async () => {
@@ -80,5 +90,10 @@ test('an edit under ids that the board has used otherwise can be taken out', asy
   const provider = new TessellateProvider(client, board, twin);
   provider.on('error', () => undefined);
   await assert.rejects(provider.whenSaved(), { code: 'refused-work' });
-  assert.equal(documentOf(...(await provider.board.refusedEdits())).getText().toJSON(), 'second');
+  assert.equal(
+    documentOf(...(await provider.board.refusedEdits()))
+      .getText()
+      .toJSON(),
+    'second',
+  );
 });
