@@ -1,0 +1,59 @@
+# Changes to a shape that a restore takes off
+
+## The problem
+
+A model tester drew a stroke while another user pressed Restore. It vanished at pen-up under "Saved", and "Before restoring" had 12 of its 71 points. A move or a new colour was lost the same way.
+
+A restore [spares the ids that "Before restoring" lacks](bugs/app-restore-wipes-later-work.md). But a shape is several items, which only the app knows to belong together: its entry in `shapes`, its changes, its words and its label. The late change was spared, and the rest was deleted. That can happen in three orders.
+
+| The change | What became of it |
+|---|---|
+| Reaches the restorer during the upload | It stayed in `changes`, without a shape. |
+| Crosses the restore, or is made offline | The same |
+| Is written after the restore has arrived, as the rest of a stroke or a drag is | The store dropped it, since the shape was not there. |
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The restorer spares the whole of a shape that has a late change | It covers only the first order. |
+| Leave the shapes in the document, hidden | Guests could read all that a restore has taken off. |
+| Write the whole shape with each change | Every edit pays, and two people's changes to different properties no longer merge. |
+| Bring back any shape that has a change and no entry | Undoing the making of a shape leaves others' changes too. Yjs does not say who deleted an item, or why. |
+| Keep the late work in another version | It piles up versions that only an admin can delete, and the stroke still vanishes under the pen. |
+| **The restore lists the shapes that it takes off, and a change to a listed shape brings it back** | Built |
+
+The list costs an id for each shape, as `erased` does. The restore takes out every change to those shapes that a version has, so any that is left is late work.
+
+## Who brings it back, and from where
+
+The copies are those of a deleter's Undo, and are noted alike. So two pages that both act leave the words once, and the shape's maker can still undo it.
+
+- **From memory,** by the restorer's page and by the changer's. That comes before the canvas is drawn, so nothing leaves the changer's hand. If every open page did it, a board with 100 editors would get 100 copies, and 100 uploads of an image.
+- **From "Before restoring",** by any editor's page when it syncs. It covers a change that was made offline on a board that was then closed. Images are stored again from what the version holds.
+
+The version alone would have been one mechanism and not two. But the shape would be gone for as long as the download takes, and a restore may have no such version.
+
+## What would have passed for late work
+
+These were found by reading.
+
+- The restore used to append copies of a text's changes, to keep its place for words that are being typed. Those came last in the array, so they would also have beaten a new colour. They are now folded into the place.
+- A version may hold a change without its shape. The restore deletes it.
+- An Undo after the restore puts back the change that its step had replaced. It now leaves listed shapes alone.
+
+## Tests
+
+`restoring-model.test.ts` plays the three orders for a move, a colour, points and a label, by the restorer and by another. With the list left empty, all three fail. Its random histories passed 120 of 120 seeds.
+`app-restoring.test.ts` has the stroke in Chromium, and an image that is moved offline with both boards closed.
+
+## Limits
+
+- A restore by another program, or by the app of release 0.7, lists nothing, and takes such a shape off as before. A page of 0.7 also still drops a change that it writes after the restore has arrived.
+- A change stays without its shape if both pages have closed and "Before restoring" is deleted, or was never made.
+- A second restore takes out a change whose shape nobody has brought back yet.
+- A page that hears of the restore and of earlier deletions in one update brings the shape back as it last saw it.
+- A page that has not loaded an image brings its shape back from memory without storing the file again. If neither page has it and the restorer has freed it, only the version has the picture.
+- A deletion that reaches the restorer during the upload is overruled, if the version has what it deleted.
