@@ -14,6 +14,9 @@ Errors about versions now have the app's own words, and a list that was read off
 
 **Left as it is.** "Before restoring" stays if the restore fails after its upload has begun. What others write during that upload [now stays on the board](app-restore-wipes-later-work.md).
 
+**A failure after the panel was closed** was dropped without a word, since only the panel knew of the restore. The page now keeps each board's last restore, and shows it in the panel, under the board or on the list of boards.
+Leaving the board ended a restore just as silently, so the board now stays open for it, as for unsaved work. Forbidding the panel to close would have been less code, but a restore can take minutes on a narrow line.
+
 **Others' versions.** An open panel missed them. It now reads its list again 3 s after each answer, which costs one sync. An event would be a new part of the package.
 
 **Two of its tests each failed once under load.** Neither failure was repeated, and reading found two races. A late answer to an earlier question could replace a newer one, which left the buttons disabled for good, so answers are now taken in order. The test of a deleted version also assumed that the panel had not read its list again, and now calls the button's handler.

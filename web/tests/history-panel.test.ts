@@ -6,6 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 import { agree, arrive, fill, newBoard, pasteNoise, press, wordsOn, write } from './support/canvas.js';
 import type { Person } from './support/person.js';
+import { goHome } from './support/screens.js';
 import { World, eventually } from './support/world.js';
 
 const world = await World.start();
@@ -148,14 +149,37 @@ for (const closes of [true, false]) {
       assert.ok(kept, 'nothing is kept yet');
     });
     await bo.sees('Saving and restoring versions need a connection.');
-    if (closes) await bo.click('Close');
+    await bo.sees('Restoring…');
+    if (closes) {
+      await bo.click('Close');
+      await bo.sees('Restoring a version…');
+    }
     await ada.type('4');
     await ada.sees('Saved');
     bo.line.delayMs = 0;
     bo.line.mend();
     await sleep(5000);
     assert.match((await agree([ada, bo])).notes, /^1234/);
-    if (!closes) await bo.sees('The connection was lost, so nothing was restored.');
+    await bo.sees('The connection was lost, so nothing was restored.');
+    if (!closes) return;
+    await goHome(bo);
+    await bo.sees('The version of “Board” was not restored.');
+    await bo.click('Dismiss');
+    assert.equal(await bo.page.getByRole('alert').count(), 0);
+  });
+}
+
+for (const waits of [true, false]) {
+  test(`a user who leaves the board during a restore hears that it was ${waits ? 'done' : 'given up'}`, async () => {
+    const [ada, bo] = await withTwoVersions();
+    bo.line.delayMs = 700;
+    await bo.click('Restore');
+    await bo.click('Close');
+    await bo.page.getByLabel('Your boards').click();
+    if (!waits) await bo.click('Leave anyway');
+    await bo.sees(`The version of “Board” ${waits ? 'has been' : 'was not'} restored.`);
+    if (!waits) await bo.sees('The board was closed before that was done.');
+    await ada.seesNotes(waits ? '12' : '123');
   });
 }
 

@@ -10,6 +10,7 @@ import { useOnlyCopies } from './OnlyCopies';
 import { Avatar, Confirm, Logo, Problem } from './parts';
 import { FinishRecovery, useRecovery } from './RecoveryKey';
 import { Relays } from './Relays';
+import { Restores } from './Restores';
 import type { Session } from './session';
 import { ShutOut, isShutOut, useStanding } from './Standing';
 import { ROLES, titleOf } from './words';
@@ -72,6 +73,7 @@ export function Home({ session }: { session: Session }) {
         <Problem>{error}</Problem>
         <FinishRecovery client={client} />
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
+        <Restores client={client} />
         {boards.length === 0 && standing && recovery !== 'under-way' && (
           <p className="empty">
             {standing === 'linking'

@@ -30,6 +30,7 @@ const EXPLANATIONS: [RegExp, string][] = [
   [/no version was made/, 'Too few relays are in reach, so no version was saved.'],
   [/only an admin may/, 'Only an admin can do that.'],
   [/lost before the restore/, 'The connection was lost, so nothing was restored.'],
+  [/closed before the restore|connected provider can restore/, 'The board was closed before that was done.'],
   [/group's size/, 'The board is full.'],
   [/away too long/, 'This browser was away too long to learn whether it happened.'],
   [/two histories/, 'The relays gave two different histories of this board, so it cannot be changed.'],

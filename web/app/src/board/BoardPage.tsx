@@ -8,6 +8,7 @@ import { bindDeletedWords } from '../deleted-words';
 import { useBoards, useLive } from '../hooks';
 import { Avatar, Logo, NameField, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
+import { Restores, useRestores } from '../Restores';
 import type { Session } from '../session';
 import { Whiteboard } from '../whiteboard/Whiteboard';
 import { titleOf } from '../words';
@@ -91,8 +92,9 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
   const [isStoring, setStoring] = useState(false);
   const [lacksImages, setLacksImages] = useState(false);
   const isSaving = useLive(provider, 'save-state', () => provider.saveState === 'saving');
+  const isRestoring = useRestores().get(info.id)?.state === 'running';
   // A board that has not loaded is `saving` too, but holds nothing.
-  const isUnstored = isStoring || (isSaving && writable);
+  const isUnstored = isStoring || isRestoring || (isSaving && writable);
   useLayoutEffect(() => {
     if (!isUnstored) return;
     onUnstored(info.id);
@@ -158,6 +160,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
       <Banners session={session} provider={provider} info={info} freshness={freshness} />
+      {!showsHistory && <Restores client={client} open={info.id} />}
       {showsHistory && (
         <History
           client={client}

@@ -5,6 +5,7 @@ import type { BoardInfo, Tessellate, TessellateProvider, VersionId } from 'tesse
 
 import { useAction, useAnswer, useConnection, useLive } from '../hooks';
 import { Confirm, Dialog, Problem } from '../parts';
+import { dismissRestore, followRestore, useRestores } from '../Restores';
 import type { People } from './people';
 import { Preview } from './Preview';
 import { restore } from './restoring';
@@ -26,6 +27,8 @@ export function History({ client, provider, info, people, onClose }: Props) {
   const isSynced = useLive(provider, 'synced', () => provider.synced);
   const isOffline = ['offline', 'cut-off'].includes(useConnection(client));
   const { run, isWaiting, error } = useAction();
+  const lastRestore = useRestores().get(board.id);
+  const isRestoring = lastRestore?.state === 'running';
   const [name, setName] = useState('');
   const [changes, setChanges] = useState(0);
   const [picked, setPicked] = useState<VersionId>();
@@ -38,11 +41,16 @@ export function History({ client, provider, info, people, onClose }: Props) {
   // Only the user changes which version the buttons act on.
   if (!picked && isListed && !isWaiting && versions.all[0]) setPicked(versions.all[0].id);
   const shown = versions?.all.find(({ id }) => id === picked);
-  const isBusy = isWaiting || !isSynced || !isListed;
+  const isBusy = isWaiting || isRestoring || !isSynced || !isListed;
   const absence = picked ? 'This version has been deleted.' : 'There are no versions since you joined.';
 
-  const change = (action: () => Promise<unknown>) =>
+  const change = (action: () => Promise<unknown>) => {
+    dismissRestore(board.id);
     run(() => action().finally(() => setChanges((count) => count + 1)));
+  };
+  const bringBack = async (id: VersionId) => {
+    if (await followRestore(board.id, restore(provider, id))) onClose();
+  };
   const save = async () => {
     setPicked(await board.saveVersion(name.trim()));
     setName('');
@@ -95,7 +103,10 @@ export function History({ client, provider, info, people, onClose }: Props) {
           <p className="preview">{isListed && !isWaiting ? absence : 'Loading…'}</p>
         )}
       </div>
-      <Problem>{error || (isSynced ? '' : 'Saving and restoring versions need a connection.')}</Problem>
+      <Problem>
+        {error ||
+          (lastRestore?.reason ?? (isSynced ? '' : 'Saving and restoring versions need a connection.'))}
+      </Problem>
       {shown && (
         <fieldset className="row version-actions" disabled={isBusy}>
           {info.role === 'admin' && (
@@ -118,8 +129,8 @@ export function History({ client, provider, info, people, onClose }: Props) {
             {shown.closedToNewcomers &&
               'Some members joined after this version. Restoring it shows it to them.'}
           </small>
-          <button className="primary" onClick={() => change(() => restore(provider, shown.id).then(onClose))}>
-            Restore
+          <button className="primary" onClick={() => change(() => bringBack(shown.id))}>
+            {isRestoring ? 'Restoring…' : 'Restore'}
           </button>
         </fieldset>
       )}

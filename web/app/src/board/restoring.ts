@@ -14,6 +14,7 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
   let wasCutOff = false;
   const noteOutage = () => void (wasCutOff ||= provider.status !== 'connected' || provider.cutOff);
   const expectNoOutage = () => {
+    if (provider.doc.isDestroyed) throw new Error('the board was closed before the restore');
     if (wasCutOff) throw new Error('the connection was lost before the restore');
   };
   const version = new Y.Doc();
