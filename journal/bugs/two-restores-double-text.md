@@ -12,4 +12,4 @@
 
 **Tests.** `two restores at once bring text back once` and `two restores at once bring a nested type back once` are expected to fail.
 
-**A third idea, not built.** The [places of two copies](undo-doubles-anothers-restore.md) can prove that neither restore knew the other, which rules out the fault of the second attempt. But someone who sees the double offline and deletes one copy by hand can cross a provider that drops the other, and then both are gone. Any fix that deletes has that race, so it takes restores that relays put in an order.
+**A third idea, not built.** The [places of two copies](undo-doubles-anothers-restore.md) can prove that neither restore knew the other, which rules out the fault of the second attempt. But someone who sees the double offline and deletes one copy by hand can cross a provider that drops the other, and then both are gone. Any fix that deletes has that race, so it takes restores that are put in an order. [A design for that](../restoring-in-turn.md) has passed one trial.
