@@ -29,6 +29,7 @@ A command that is still running when two relays save its edit reads them, and re
 **Costs.**
 
 - An offline `set` of a key that another member has set since the device last read the board has no effect. The command says so when it exits with 3.
+- A model tester showed that it also loses to an unread value that has been deleted, so the key stays empty and nothing reports that. The next synced command could repeat the edit then, which is not built.
 - Of two edits that were both made offline, either may win, and that may be a deleted value.
 - Two unsynced edits whose devices have not seen each other's share a client once in two million pairs, and one of them is then lost. There is no more room below the ids of apps.
 - A removed backup from before its device had joined calls its edits refused, even if its original has saved them. Markers used to tell it.

@@ -22,3 +22,8 @@
 **Cost.** The remover's own edits and cursor in that group are late by one commit. At the peak that is about 110 removals a second, so some hundreds of 400,000 edits if every remover is typing.
 
 **Tests.** `crates/sim/tests/edits/own_removals.rs`.
+
+## Open
+
+A model tester stopped one cell's nodes at three relays. A revocation whose directory lay there then held up every edit in a healthy cell, which release 0.7 saves. The link knows only the reach of its gateway's cell, but a removal needs the group's, and a revocation the directory's too.
+The exact fix is to learn the reach of those shards. A limit of about 10 s online on each wait would be quicker to build, and would let the leak back whenever a removal takes longer. Neither is built, and there is no test yet.
