@@ -139,3 +139,19 @@ fn where_no_relay_has_room_devices_keep_a_standby_and_stop_looking() {
     let held = connections(&world);
     assert!(held.iter().sum::<usize>() >= 88 && dials.get() <= 10, "{held:?} after {} dials", dials.get());
 }
+
+/// Devices of release 0.7 name no rank, and would not understand.
+#[test]
+fn a_standby_without_a_rank_is_not_asked_to_leave() {
+    let mut setup = Setup::new(4);
+    setup.limits.sessions = 26;
+    let mut world = World::with(setup);
+    world.watch(|packet| match &mut packet.message {
+        Message::ToRelay(ToRelay::StandBy { rank, .. }) => *rank = None,
+        message => assert!(!matches!(message, Message::ToDevice(ToDevice::NoRoom { .. }))),
+    });
+    let devices: [Dev; 35] = world.add_users();
+    let teams: Vec<Team> = devices.map(|one| ([one; 2], world.group_of(one, &[]))).into();
+    work(&mut world, &teams, 80);
+    assert_eq!(connections(&world).into_iter().max(), Some(21));
+}
