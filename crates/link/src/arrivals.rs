@@ -173,6 +173,9 @@ impl Link {
         self.consultant.take_if(|consultant| consultant.id == id);
         self.former.take_if(|(former, _)| former.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
+        if session.as_ref().is_some_and(|session| session.is_answered) {
+            self.backoff.note_lost_session();
+        }
         let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);
         self.lost = session.as_ref().map(|_| (node.relay, now)).or(self.lost);
         // A session may have broken by itself, so the first time its relay is still the first to try.

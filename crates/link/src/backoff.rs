@@ -8,7 +8,7 @@ use std::time::Duration;
 use tessellate_wire::{Rng, Time};
 
 use super::Link;
-use super::timers::{CALM_AFTER, GIVE_UP_AFTER, LONGEST_BACKOFF, SLACK};
+use super::timers::{CALM_AFTER, GIVE_UP_AFTER, LONGEST_BACKOFF, SLACK, WORD_HOLDS_FOR};
 use crate::agenda::jittered;
 
 /// The pause is this part of the time that the trouble has lasted, so it adds no more than that to an outage.
@@ -22,6 +22,8 @@ pub(super) struct Backoff {
     /// Follows only a dial that has reached a node, and so has cost it something.
     unserved: Pause,
     has_reached: bool,
+    /// When a session's silence last lifted that.
+    lifted_at: Option<Time>,
     /// Since when the device has been served without trouble.
     served_since: Option<Time>,
 }
@@ -43,6 +45,13 @@ impl Link {
             if self.is_in_trouble(now) {
                 // A moment without trouble is no time to dial a standby, or a nearer relay.
                 self.calm_at = self.calm_at.max(now + CALM_AFTER);
+            }
+            if self.is_overdue(now)
+                && self.session.as_ref().is_some_and(|session| session.is_answered)
+                && self.backoff.lifted_at.is_none_or(|at| now - at >= WORD_HOLDS_FOR)
+            {
+                self.backoff.lifted_at = Some(now);
+                self.backoff.note_lost_session();
             }
             self.backoff.served_since = self.is_served(now).then(|| self.backoff.served_since.unwrap_or(now));
         } else {
@@ -72,6 +81,11 @@ impl Backoff {
 
     pub fn note_reached(&mut self) {
         self.has_reached = true;
+    }
+
+    /// Even a relay without a majority is far better than none, so the device may reach one more node at once.
+    pub fn note_lost_session(&mut self) {
+        self.has_reached = false;
     }
 
     /// The device's own path works, so it need not be slow to find out which relays are in reach.

@@ -324,7 +324,7 @@ impl Link {
         self.is_awaited || self.was_in_use(now)
     }
 
-    fn is_overdue(&self, now: Time) -> bool {
+    pub(super) fn is_overdue(&self, now: Time) -> bool {
         self.overdue_at(now).is_some_and(|at| at <= now)
     }
 

@@ -10,6 +10,7 @@ use tessellate_wire::{GroupId, NodeId, Refusal, RelayId, RelaySet, Time};
 
 use crate::alarms::{pair, time_to_see};
 use crate::cells::{gateway_of, owner, switch, two_cells};
+use crate::office::Fault;
 use crate::{message_to, relay_of};
 
 type Dials = Rc<RefCell<Vec<NodeId>>>;
@@ -191,5 +192,18 @@ fn a_device_that_is_sent_elsewhere_stays_if_no_other_relay_answers() {
     for _ in 0..20 {
         assert!(time_to_see(&mut world, ann, bob, group) < ms(150));
         world.run_for(ms(500));
+    }
+}
+
+#[test]
+fn a_long_backoff_at_one_of_two_relays_does_not_delay_the_move_to_the_other() {
+    let faults: [(Fault, u64); 2] = [(World::kill, 2000), (World::pause, 4000)];
+    for (seed, (fault, limit_ms)) in (0..4).flat_map(|seed| faults.map(|fault| (seed, fault))) {
+        let (mut world, [ann, bob], group) = pair(Setup::new(seed));
+        (2..5).for_each(|seat| world.kill(relay(seat)));
+        type_for(&mut world, bob, group, 50 + 3 * seed);
+        fault(&mut world, relay(0));
+        let has_moved = |world: &mut World| relay_of(world, ann) == Some(relay(1));
+        assert!(world.run_within(ms(limit_ms), has_moved), "in {limit_ms} ms with seed {seed}");
     }
 }
