@@ -20,7 +20,7 @@ Each row is one run. They were played before the simulator had separate generato
 | Without: a change of gateway keeps mail's witnesses | 938 | 280,594 | 195 | 98 | 7,729 | 7,828 |
 | Without: a closed board asks one relay | 0 | 284,747 | 204 | 102 | 7,687 | 7,753 |
 
-A node here has three devices, so few of the old stray pulses had a second listener. LAB
+A node here has three devices, so few of the old stray pulses had a second listener.
 
 ## The standby follows
 
