@@ -32,6 +32,9 @@ The controller took that for congestion, and the backlog made every later burst 
 **Wrong guess:** that spacing would end the loss. It brought it down to about a tenth, which is just what the controller calls heavy. The floor under the window is what ended the collapse, and we did not try it without the spacing.
 The p99 is still 400 to 900 ms, since discarded packets wait for a resend. Live frames beside QUIC, with a wider window of their own, would end that.
 
+A model tester read three faults out of that. A spaced trunk sent 96 packets a *turn*, so an overloaded node would have throttled itself. A paused peer's full socket set the spacing for five minutes, also within a relay. And it could hold back the notice that a node is stopping.
+So local trunks, closing ones and nodes with turns of over 16 ms space nothing, and the memory is a minute. The table was not measured again.
+
 A path that loses 1% at random is unchanged: p99 was 14, 22 and 25 against 14, 15 and 24. An earlier three runs at a higher load had 47 to 55 against 29 to 32, which we could not repeat.
 Beside bulk at twice the path's rate, p99 was 116 to 160 against 63 to 146.
 

@@ -156,10 +156,7 @@ test('a folder’s second client can add a Blob, and closing waits for it', asyn
 });
 
 test('WebAssembly folds updates to the bytes that native writers do', async () => {
-  const vectors = readFileSync(
-    new URL('../../crates/document/src/folds.txt', import.meta.url),
-    'utf8',
-  );
+  const vectors = readFileSync(new URL('../../crates/document/src/folds.txt', import.meta.url), 'utf8');
   const lines = vectors.split('\n').filter((text) => /^[0-9a-f]/.test(text));
   const script = `
     const client = await open('folds');

@@ -257,7 +257,10 @@ impl Limits {
         let may_be_full = now < self.backlogged_until;
         let keeps_losing = self.take_keeps_losing(has_queue) && (may_be_full || self.is_narrow());
         let is_lossy = keeps_losing || round.is_lossy(self.packet_bytes);
-        if is_lossy && self.blames_bursts(now, round.start.checked_sub(base.saturating_mul(2))) {
+        if is_lossy
+            && base >= LOCAL
+            && self.blames_bursts(now, round.start.checked_sub(base.saturating_mul(2)))
+        {
             (self.cut_at, self.losses) = (now, Losses::default());
             return;
         }

@@ -1,6 +1,6 @@
 //! One QUIC connection to another node.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -21,7 +21,7 @@ use super::live::Live;
 use super::ration::BulkRation;
 use super::socket::Socket;
 use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
-use super::timers::{BULK_MEMORY, UNUSED};
+use super::timers::{BULK_MEMORY, LONGEST_SPACED_TURN, UNUSED};
 use crate::report::TrunkReport;
 use crate::timers::ANNOUNCEMENT;
 
@@ -226,8 +226,11 @@ impl Link {
         {
             self.close(now, reason);
         }
+        // A long turn would send too little, and a closing one must tell the peer.
+        let is_prompt = Duration::from_millis(self.ration.own_turn_ms.into()) <= LONGEST_SPACED_TURN;
+        let is_spaced = path.drops_bursts && is_prompt && !self.connection.is_closed();
         let mut send = |most| socket.send_ready(now, &mut self.connection, most);
-        let held = if path.drops_bursts {
+        let held = if is_spaced {
             self.spacing.send(now, send)
         } else {
             send(usize::MAX);

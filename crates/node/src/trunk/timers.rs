@@ -27,7 +27,9 @@ pub const LONGEST_SAVING: Duration = Duration::from_millis(50);
 /// After a whole burst: the next may leave, on a path that drops large ones.
 pub const BURST_SPACING: Duration = Duration::from_millis(6);
 /// After the last heavy loss: a path gets large bursts again.
-pub const BURST_MEMORY: Duration = Duration::from_secs(300);
+pub const BURST_MEMORY: Duration = Duration::from_secs(60);
+/// This node's turns are longer: it spaces no bursts, since it sends only once a turn.
+pub const LONGEST_SPACED_TURN: Duration = Duration::from_millis(16);
 /// A path has shown no heavy loss and had no bulk for this long: its least round trip in that time is its length.
 pub const ROUTE_MEMORY: Duration = Duration::from_secs(10);
 /// A block gets its parity, which a lost piece waits for. Longer blocks need less of it.
