@@ -60,6 +60,9 @@ In the benchmark a cursor then costs 1.49 writes in place of 1.64, and a record 
 **None of these is clear of the noise,** and neither are the waits. The run at 3,700 was starved, with three times the share of cursors and a median wait of 0.4 s. The other has a sixth of the peak's edits on each node. Neither had a violation.
 Earlier trials at 5,000 edits a second gave turns of 2 ms 5 to 8%, for 2 to 4 ms more at p99, and we went by those. [A still earlier one](a-turn-each-millisecond.md) had shown about 3%.
 
+**We had overlooked that the scheduler grants work by the turn,** so fewer turns serve a queue more slowly. In an eighth of the peak at 271c0805, nodes called themselves slow 253 times, and in 120 of those only requests had waited.
+That run had several other new rules, and does not show what the longer turns added. A turn that leaves work waiting is now followed after 1 ms, as in 0.7.0. We have not measured that.
+
 ## Options for the buffers
 
 | Option | Verdict |

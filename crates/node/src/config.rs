@@ -117,7 +117,7 @@ pub struct DiskFaults {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The time between turns while a busy node has a backlog. Without one it takes a turn a beat.
+    /// The time between a busy node's turns. While requests or repair wait, it is at most a millisecond.
     pub turn_us: u32,
     /// The largest UDP payload that a trunk probes for.
     pub max_packet_bytes: u16,

@@ -20,7 +20,7 @@ use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::orders::Orders;
 use crate::report::Effort;
-use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
+use crate::timers::{ANNOUNCEMENT, BACKLOG_TURN, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files, newest};
@@ -163,7 +163,12 @@ impl Driver {
     /// Lets arrivals gather while the node is busy. Only the node's own threads can interrupt, mostly with a sync's end.
     fn rest(&mut self, last_turn: Instant) {
         let beat = self.started + (self.core.next_beat() - Time(0));
-        let soon = beat.min(last_turn + Duration::from_micros(self.parts.home.config.tuning.turn_us.into()));
+        let mut spacing = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
+        // The scheduler's grants are for each turn, so a longer rest would serve what waits more slowly.
+        if self.core.deadline() <= self.time(last_turn) {
+            spacing = spacing.min(BACKLOG_TURN);
+        }
+        let soon = beat.min(last_turn + spacing);
         let left = soon.checked_duration_since(Instant::now());
         self.interruption = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok());
     }

@@ -39,6 +39,8 @@ pub const LINGER: Duration = Duration::from_secs(2);
 pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
 /// The main thread carries out orders that no helper has taken.
 pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
+/// After a turn that left work waiting: the next begins, if `tuning.turn_us` has not brought it already.
+pub const BACKLOG_TURN: Duration = Duration::from_millis(1);
 /// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
 /// An idle node writes to its disk, to see that it still syncs. One without any trunk calls another node.
