@@ -44,6 +44,8 @@ A remembered node counts as busy only while the device's own trouble is load. On
 
 My first version passed over a cell for a fixed 10 to 15 s, and forgot a node's trouble whenever another relay missed it. Under the flapping fault it made 694 moves, against 290 without the memory. The time now doubles, and only busyness is forgotten.
 
+A model tester found that a device which had been sent elsewhere kept no standby, since the best relay for one was the one that it had left. It now takes the next, within the usual half minute.
+
 **What is left:** another cell's gateway says that it is ready although the board's owners are not. Its devices find it stuck, and move on about every 6 s.
 
 ## A false alarm

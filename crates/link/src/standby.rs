@@ -126,7 +126,8 @@ impl Link {
         };
         let fault = |relay: &RelayId| {
             let is_barred = self.relays.has_missed(*relay) && word.reachable.contains(*relay);
-            (is_barred, self.spreading.shortfall(*relay, now))
+            let was_busy = now < self.gateways.shunned.get(self.gateways.beside(*relay)).busy_until;
+            (is_barred || was_busy, self.spreading.shortfall(*relay, now))
         };
         let own = self.relay()?;
         let least = own.others().map(|relay| fault(&relay)).min()?;

@@ -179,7 +179,7 @@ fn a_device_that_is_sent_elsewhere_goes_to_its_standby_and_stays_away_for_as_lon
     }
     assert_eq!(gateway_of(&world, ann), Some(owner(&world, 1, group)));
     type_for(&mut world, ann, group, 28);
-    assert_eq!(*dials.borrow(), []);
+    assert_eq!(count_of(&dials, owner(&world, 0, group)), 0);
     type_for(&mut world, ann, group, 5);
     assert_eq!(gateway_of(&world, ann), Some(owner(&world, 0, group)));
 }
@@ -206,4 +206,13 @@ fn a_long_backoff_at_one_of_two_relays_does_not_delay_the_move_to_the_other() {
         let has_moved = |world: &mut World| relay_of(world, ann) == Some(relay(1));
         assert!(world.run_within(ms(limit_ms), has_moved), "in {limit_ms} ms with seed {seed}");
     }
+}
+
+#[test]
+fn a_device_that_is_sent_elsewhere_gets_a_standby_at_a_third_relay() {
+    let (mut world, [ann, _], group) = pair(Setup::new(8));
+    tell(&mut world, ann, ToDevice::Elsewhere { for_ms: 60_000 });
+    type_for(&mut world, ann, group, 32);
+    world.pause(relay(1));
+    assert!(world.run_within(ms(450), |world| relay_of(world, ann).is_some_and(|it| it.index() > 1)));
 }
