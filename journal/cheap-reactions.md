@@ -46,6 +46,9 @@ My first version passed over a cell for a fixed 10 to 15 s, and forgot a node's 
 
 A model tester found that a device which had been sent elsewhere kept no standby, since the best relay for one was the one that it had left. It now takes the next, within the usual half minute.
 
+At first, nodes that were busy or had turned the device away also counted towards passing over a cell. At an eighth of the peak, many of the slowest edits then waited for a slow owner behind another cell's gateway.
+Only a lost majority or an unfinished handshake counts now. That has not been measured again.
+
 **What is left:** another cell's gateway says that it is ready although the board's owners are not. Its devices find it stuck, and move on about every 6 s.
 
 ## A false alarm

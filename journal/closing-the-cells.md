@@ -29,9 +29,21 @@ A node here has three devices, so few of the old stray pulses had a second liste
 | Drop the standby at the move, and dial as usual | The first trial. The device has none for up to half a minute. |
 | Keep it, and tell it the new gateway until its successor answers | One `Watch` opens a trunk and draws pulses for 30 s, so a busy relay would still have them all. |
 | Dial the new standby first, and then move | It needs a second kind of standby, and a rule for when that dial fails. |
-| **Move, dial the successor at once, and let the old standby go on watching the old gateway** | Chosen. It still covers a relay that fails whole, and a socket that closes. If no successor has come in 3 s, it is told the new gateway. |
+| **Move, dial the successor at once, and let the old standby go on watching the old gateway** | Chosen. It still covers a relay that fails whole, and a socket that closes. |
 
 It doubles the handshakes of a board switch. A node that alone freezes in the half second after a move is noticed only once the successor has answered.
+
+At first, a standby that had no successor after 3 s was told the new gateway. The simulator showed no stray pulse, and real processes showed that I was wrong.
+
+| Real processes | Pulses a second, for the mean node | Trunks to other relays' other cells |
+|---|---|---|
+| Release 0.7: `workday --scale 0.15`, eight nodes a relay | 223 | 10.6 |
+| That first version, on a far busier machine | 132 | 5.6 |
+| That first version at `--scale 0.04` | 76 | 1.1 |
+| An eighth of the peak on four nodes a relay: 0.7, and that first version | 260, 348 | |
+
+One stray device keeps a pair of nodes pulsing, and a node has thousands of devices. So no share of strays is small enough, and a standby now never names a gateway outside its own cell.
+The price is that a stray device notices by its pings when its gateway alone freezes, which takes up to 5 s.
 
 A script with a fault at each moment of the move found an older gap. A watcher forgot that a gateway was silent as soon as its last standby had moved in, so the next to come got no warning and took 1.1 s. It now remembers that for its peers.
 

@@ -78,6 +78,7 @@ impl Standbys {
         in_use: NodeId,
         rank: Option<u8>,
     ) {
+        let is_new = self.open.get(&id).is_none_or(|earlier| earlier.in_use != Some(in_use));
         self.remove(id);
         self.note_leaving(id, cx.now());
         let has_room = self.watched.len() < MAX_WATCHED || self.watched.contains_key(&in_use);
@@ -89,7 +90,7 @@ impl Standbys {
             watched.standbys += 1;
             if watched.hearing == Hearing::Silent {
                 warn(cx, sessions, in_use, [id]);
-            } else if self.crowds.contains(in_use.relay) {
+            } else if is_new && self.crowds.contains(in_use.relay) {
                 tell(cx, sessions, Pace::Lazy, &ToDevice::Crowded, [id]);
             }
         }

@@ -102,7 +102,7 @@ impl Link {
             self.gateways.shunned.note_busy(former.node, now, rng);
         }
         match self.in_use().filter(|_| !goes_back) {
-            Some(_) if self.standby.is_none() => self.stand_by(former, now),
+            Some(_) if self.standby.is_none() => self.stand_by(former, federation),
             Some(_) => self.outputs.push_back(Output::Close { connection: former.id }),
             None => {
                 self.adopt(former, federation, now, rng);

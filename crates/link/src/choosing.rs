@@ -48,7 +48,7 @@ impl Link {
         self.review_backoff(now);
         self.review(now, rng);
         self.review_detour(now);
-        self.tend_standby(now, rng);
+        self.tend_standby(federation, now, rng);
         let current = self.current(now);
         let may_move = self.save_awaited_until(now).is_none();
         let shown = self.candidates.iter().enumerate().filter(|_| may_move);
@@ -81,7 +81,7 @@ impl Link {
             && !self.is_in_trouble(now)
         {
             let connection = self.candidates.remove(index);
-            self.stand_by(connection, now);
+            self.stand_by(connection, federation);
         }
         let mut spent = Vec::new();
         // While the session is overdue, any candidate may yet say that it misses that relay too.
@@ -455,7 +455,7 @@ impl Link {
         self.gateways.handle_session(relay);
         self.review_gateways(federation);
         self.review_detour(now);
-        standby.into_iter().for_each(|standby| self.stand_by(standby, now));
+        standby.into_iter().for_each(|standby| self.stand_by(standby, federation));
         self.drop_former();
         self.stop_consulting();
         self.relays.note_promising(relay);

@@ -79,9 +79,10 @@ impl Gateways {
         self.shunned.get(self.best(relay)).busy_until
     }
 
-    /// Once two nodes of a cell are in trouble, their devices' handshakes would bring down the other three.
+    /// Once two nodes of a cell are in trouble, their devices' handshakes would bring down the other three. Those that
+    /// are only busy do not count, since another cell's gateway would hide from the device how slow the owner is.
     fn passed_over_until(&self, node: NodeId) -> Time {
-        let mut ends = self.best.map(|best| self.shunned.get(best).until());
+        let mut ends = self.best.map(|best| self.shunned.get(best).troubled_until);
         ends.sort_unstable();
         let for_cell = self.best.contains(&Some(node)).then_some(ends[RELAYS - 2]);
         self.shunned.get(Some(node)).until().max(for_cell.unwrap_or_default())
@@ -124,6 +125,11 @@ impl Gateways {
     /// Where a standby at that relay belongs.
     pub fn beside(&self, relay: RelayId) -> Option<NodeId> {
         self.beside[relay.index()]
+    }
+
+    /// That relay's gateway in the node's cell.
+    pub fn facing(&self, federation: &Federation, node: NodeId, relay: RelayId) -> Option<NodeId> {
+        self.counterpart(&Row::of(federation, node.relay), node, &Row::of(federation, relay))
     }
 
     /// When to dial the better gateway.

@@ -19,7 +19,8 @@ pub(super) struct Shun {
     pub closed_until: Time,
     /// Until then its relay is avoided for the boards of its cell.
     pub busy_until: Time,
-    troubled_until: Time,
+    /// Until then it counts as a sign that its cell is collapsing.
+    pub troubled_until: Time,
     times_busy: u32,
     times_troubled: u32,
 }

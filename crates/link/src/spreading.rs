@@ -50,7 +50,10 @@ impl Link {
     /// The relay could not serve all that stand by there.
     pub fn handle_crowded_standby(&mut self, id: ConnectionId, now: Time) {
         if self.standby.as_ref().is_some_and(|standby| standby.id == id) {
-            (self.spreading.until, self.standby_at) = (now + SPREAD_FOR, None);
+            // A crowd hears this at once, so the first time it must not all dial.
+            if std::mem::replace(&mut self.spreading.until, now + SPREAD_FOR) <= now {
+                self.standby_at = None;
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! A second connection, kept ready while a board is open, so that a failover needs no handshake.
 
 use tessellate_wire::chooser::{Condition, choose};
-use tessellate_wire::{RelayId, Rng, Time};
+use tessellate_wire::{Federation, RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
@@ -32,36 +32,42 @@ impl Link {
         self.gateways.beside(standby.node.relay).is_some_and(|right| right != standby.node)
     }
 
-    /// The session has just changed gateway, and the standby is being replaced by one in the new cell. Until then it
-    /// goes on watching the last gateway, since it would need a trunk of its own to watch this one.
+    /// A new session has left the standby in another cell, and its successor is dialled at once.
     pub(super) fn follows_until(&self, now: Time) -> Option<Time> {
         let (session, standby) = self.session.as_ref().zip(self.standby.as_ref())?;
-        let (own, watched, until) = (session.connection.node, standby.watches?, session.began + CALM_AFTER);
-        (watched.relay == own.relay && watched != own && self.is_out_of_cell(standby) && now < until)
-            .then_some(until)
+        Some(session.began + CALM_AFTER).filter(|until| now < *until && self.is_out_of_cell(standby))
     }
 
     /// Keeps a connection to a relay that is no gain, in place of any other.
-    pub(super) fn stand_by(&mut self, connection: Connection, now: Time) {
+    pub(super) fn stand_by(&mut self, connection: Connection, federation: &Federation) {
         self.relays.unpause(connection.node.relay);
         self.better_standby = None;
         self.outputs
             .extend(self.standby.replace(connection).map(|last| Output::Close { connection: last.id }));
-        self.brief_standby(now);
+        self.brief_standby(federation);
     }
 
-    /// Tells the standby which gateway to watch.
-    fn brief_standby(&mut self, now: Time) {
-        let own = self.in_use().map(|own| own.node).filter(|_| self.follows_until(now).is_none());
-        if let Some((standby, own)) = self.standby.as_mut().zip(own)
-            && (standby.watches, standby.rank) != (Some(own), self.spreading.rank)
+    /// Tells the standby which gateway to watch. In another cell that is the same relay's gateway there, which shows
+    /// when the whole relay fails. If even one device in a hundred named its own, every two nodes would need a trunk.
+    fn brief_standby(&mut self, federation: &Federation) {
+        let Some((standby, own)) = self.standby.as_ref().zip(self.in_use().map(|own| own.node)) else {
+            return;
+        };
+        let watched = match standby.watches.filter(|watched| watched.relay == own.relay) {
+            _ if !self.is_out_of_cell(standby) => own,
+            Some(_) => return,
+            None => self.gateways.facing(federation, standby.node, own.relay).unwrap_or(own),
+        };
+        let rank = self.spreading.rank;
+        if let Some(standby) =
+            self.standby.as_mut().filter(|it| (it.watches, it.rank) != (Some(watched), rank))
         {
-            standby.stand_by(own, self.spreading.rank, &mut self.outputs);
+            standby.stand_by(watched, rank, &mut self.outputs);
         }
     }
 
     /// Makes the standby a candidate once its relay would be dialled.
-    pub(super) fn tend_standby(&mut self, now: Time, rng: &mut Rng) {
+    pub(super) fn tend_standby(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
         if !self.has_open_board && self.used_at().is_none_or(|at| now - at >= PING_WHEN_IDLE) {
             self.drop_standby();
         } else if self.lacks_standby(now)
@@ -71,7 +77,7 @@ impl Link {
             // Devices that need one at the same moment must not all dial then, nor when its relay comes back.
             self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
-        self.brief_standby(now);
+        self.brief_standby(federation);
         // The standby would always win the race against a relay that the device is to visit.
         let is_called_elsewhere =
             self.relays.visited(now).is_some_and(|it| self.relay().is_some_and(|own| own != it));

@@ -166,7 +166,9 @@ fn a_busy_node_is_shunned_for_its_own_cells_boards_only() {
     assert_eq!(gateway_of(&world, ann), Some(owner(&world, 0, second)));
     switch(&mut world, ann, second, first);
     type_for(&mut world, ann, first, 8);
-    assert_eq!((gateway_of(&world, ann), count_of(&dials, slow)), (Some(owner(&world, 1, first)), 1));
+    let others = [1, 2, 3, 4].map(|seat| Some(owner(&world, seat, first)));
+    assert!(others.contains(&gateway_of(&world, ann)), "{:?}", gateway_of(&world, ann));
+    assert_eq!(count_of(&dials, slow), 1);
 }
 
 #[test]

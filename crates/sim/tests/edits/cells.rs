@@ -100,14 +100,19 @@ fn a_relay_that_fails_while_the_standby_follows_is_left_as_quickly_as_ever() {
 }
 
 #[test]
-fn a_standby_that_cannot_follow_watches_the_new_gateway() {
-    let (mut world, [ann, bob], [first, second]) = two_cells(four_cells(1));
-    (1..5).for_each(|seat| world.cut(ann, owner(&world, seat, second)));
-    switch(&mut world, ann, first, second);
-    world.run_for(Duration::from_secs(10));
-    world.pause(owner(&world, 0, second));
-    assert!(world.run_within(ms(450), |world| relay_of(world, ann) == Some(relay(1))));
-    assert!(time_to_see(&mut world, bob, ann, second) < ms(450));
+fn a_standby_that_cannot_follow_needs_no_trunk_and_still_notices_that_the_relay_has_failed() {
+    for (is_whole_relay, limit_ms) in [(true, 450), (false, 5000)] {
+        let (mut world, [ann, bob], [first, second]) = two_cells(four_cells(1));
+        (1..5).for_each(|seat| world.cut(ann, owner(&world, seat, second)));
+        let crossing = world.meter_or_none(crosses_cells);
+        switch(&mut world, ann, first, second);
+        world.run_for(Duration::from_secs(40));
+        time_to_see(&mut world, bob, ann, second);
+        assert_eq!(crossing.get(), 0);
+        world.pause(if is_whole_relay { Place::from(relay(0)) } else { owner(&world, 0, second).into() });
+        let took = time_to_see(&mut world, bob, ann, second);
+        assert!(took < ms(limit_ms), "{took:?}");
+    }
 }
 
 #[test]
