@@ -324,7 +324,7 @@ impl<S: Store> Host for Context<S> {
     }
 
     fn awaiting_lifts(&self, group: GroupId) -> Vec<UserId> {
-        self.embargoes.awaited(group)
+        self.unlifted_users(group)
     }
 
     fn knows_of_residue(&self, group: GroupId) -> bool {

@@ -75,7 +75,7 @@ pub trait Host {
     fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool);
     /// This wish's add has done so, after `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
     fn owe_lift(&mut self, group: GroupId, wish: u64, user: super::Unlifted, rank: u32);
-    /// The users whose adds wait for that.
+    /// The users whose embargoes the device is lifting.
     fn awaiting_lifts(&self, group: GroupId) -> Vec<UserId>;
     /// Whether the device knows of deleted content that relays would give a newcomer.
     fn knows_of_residue(&self, group: GroupId) -> bool;

@@ -178,6 +178,12 @@ impl Coverage {
     pub fn forget_unaccepted(&mut self, is_accepted: impl Fn(&Hash) -> bool) -> bool {
         let before = self.snapshots.len();
         self.snapshots.retain(|one| !one.is_confirmed || is_accepted(&one.digest));
+        if self.snapshots.len() < before {
+            // A lift that named a made-up number would hide the records of every later snapshot too.
+            let relied_on =
+                self.snapshots.iter().filter(|one| one.is_confirmed || self.is_presented(one.blob));
+            self.records = relied_on.map(|one| one.records).max().unwrap_or(0);
+        }
         self.snapshots.len() < before && !self.deletions.is_empty() && !self.is_covered(&self.deletions)
     }
 

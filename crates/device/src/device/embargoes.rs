@@ -79,12 +79,6 @@ impl Embargoes {
         self.by_group.get(&board.group).and_then(|lifting| lifting.turn).unwrap_or_default()
     }
 
-    /// The users whose adds have yet to end.
-    pub fn awaited(&self, group: GroupId) -> Vec<UserId> {
-        let owed = self.by_group.get(&group).into_iter().flat_map(|lifting| lifting.owed.values());
-        owed.filter(|owed| owed.user.change.is_some()).map(|owed| owed.user.user).collect()
-    }
-
     pub fn note_prepared(&mut self, board: BoardId) {
         self.by_group.entry(board.group).and_modify(|lifting| _ = lifting.prepared.insert(board));
     }
@@ -110,6 +104,12 @@ impl<S: Store> Context<S> {
         lifting.owed.insert(wish, owed);
         self.agenda.touch(Topic::Group(group));
         self.boards_being_shared(group).into_iter().for_each(|id| self.agenda.touch(Topic::Board(id)));
+    }
+
+    /// The users whose lifts the device owes, unless a missing key stands in the way.
+    pub(crate) fn unlifted_users(&self, group: GroupId) -> Vec<UserId> {
+        let lifting = self.embargoes.by_group.get(&group).filter(|_| !self.share_awaits_keys(group));
+        lifting.into_iter().flat_map(|lifting| lifting.owed.values()).map(|owed| owed.user.user).collect()
     }
 
     pub(super) fn wake_for_embargoes(&mut self) {
@@ -248,6 +248,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.embargoes.by_group.entry(group).and_modify(|lifting| _ = lifting.owed.remove(&wish));
         context.embargoes.lifted.retain(|_, until| now < *until);
         context.embargoes.lifted.insert((group, user.name()), now + LIFT_AGAIN_AFTER);
+        self.core.membership.resume_wishes(group);
         if let Some(change) = user.change {
             self.core.membership.end_lifting(context, group, change, is_abandoned.then_some(user));
         }

@@ -131,6 +131,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let awaits_keys = !is_over && self.boards.get(&id).is_some_and(|board| board.awaits_keys(&self.core));
         let sharing = self.core.context.sharing.entry(id).or_default();
         if std::mem::replace(&mut sharing.awaits_keys, awaits_keys) != awaits_keys {
+            self.core.membership.resume_wishes(id.group);
             self.core.context.agenda.touch(Topic::Group(id.group));
         }
         if is_over {

@@ -96,6 +96,8 @@ impl Group {
                     .goal
                     .may_embargo(context.host)
                     .filter(|_| !is_overtaken && can_spread_lifts(context.host))
+ // Another admin that took over would not know of a deletion that has yet to be saved.
+ && !context.host.is_sending(self.id())
                 {
                     context.host.foresee_embargo(
                         self.id(),

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Role, WriteRight};
+use tessellate_group::WriteRight;
 use tessellate_storage::Store;
 use tessellate_wire::lift::Lift;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
@@ -139,6 +139,8 @@ impl<S: Store> Shared<S> {
             Err(Refusal::Later { retry_ms: 50 })
         } else if !decode(record.body).is_ok_and(|lift: Lift| lift.is_in_bounds()) {
             Err(Refusal::Malformed("this record is no lift".into()))
+        } else if self.embargoed_user(record.header.author, group.first_board()).is_some() {
+            Err(Refusal::ReadOnly { epoch })
         } else {
             self.is_admin(group, record.header.author).then_some(()).ok_or(Refusal::ReadOnly { epoch })
         }
@@ -223,16 +225,20 @@ impl<S: Store> Owner<S> {
         if !row.standing.is_empty()
             && let Some(roster) = shared.with_epochs(|epochs, host| epochs.roster(host, group))
         {
-            // With no other admin left, nobody could ever read the boards again. It takes an admin to promote the user.
+            // With no other member left to be made an admin, nobody could ever read the boards again.
             let is_free = |user: UserId| row.standing.iter().all(|embargo| embargo.user != user);
-            let can_be_lifted = roster.epoch() > joined
-                || roster.users().any(|(user, role)| role == Role::Admin && is_free(user));
+            let can_be_lifted = roster.epoch() > joined || roster.users().any(|(user, _)| is_free(user));
             row.standing.retain(|embargo| can_be_lifted && roster.role(embargo.user).is_some());
         }
         if row != stored {
             Table::Embargoes.put(&mut shared.store, &group.0, &row);
         }
         self.read_lifts(group);
+        if !row.standing.is_empty() {
+            let listeners = self.shared.audiences.group_listeners(group).into_iter();
+            let present = listeners.filter_map(|(caller, seat)| seat.interest().map(|_| caller));
+            self.shared.ask_about_abandoned_embargoes(group, present.collect());
+        }
     }
 
     /// Takes in those that are new, or have waited for their epoch.

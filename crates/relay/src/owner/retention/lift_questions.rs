@@ -14,7 +14,7 @@ use crate::epochs::Caller;
 use crate::owner::Owner;
 use crate::owner::serving::audiences::Seat;
 use crate::owner::shared::Shared;
-use crate::owner::timers::{EMBARGO_ABANDONED_AFTER, LIFT_ASKED_EVERY, LIFT_WITHIN, NEXT_ADMIN_AFTER};
+use crate::owner::timers::{LIFT_ASKED_EVERY, LIFT_WITHIN, NEXT_ADMIN_AFTER};
 
 /// Further ones are only refused, and wait for their turn in the admin's order.
 const MAX_WAITS: usize = 4_096;
@@ -109,16 +109,21 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    /// Their users may come when nobody else is online.
-    pub(in crate::owner) fn ask_about_abandoned_embargoes(&mut self, caller: Caller, group: GroupId) {
+    /// Asks the first admin among these. The users may come when nobody else is online, and that admin may be about to
+    /// add them again, promote them or leave.
+    pub(in crate::owner) fn ask_about_abandoned_embargoes(
+        &mut self,
+        group: GroupId,
+        mut callers: Vec<Caller>,
+    ) {
         let (board, mut abandoned) = (group.first_board(), self.embargoes(group).standing);
-        abandoned
-            .retain(|it| self.cx.clock.unix_s.abs_diff(it.since_unix_s) >= EMBARGO_ABANDONED_AFTER.as_secs());
-        let mut callers = Vec::from_iter((!abandoned.is_empty()).then_some(caller));
+        abandoned.retain(|it| self.cx.clock.unix_s.abs_diff(it.since_unix_s) > LIFT_WITHIN.as_secs());
+        callers.retain(|_| !abandoned.is_empty());
         self.keep_admins(board, &mut callers);
-        for embargo in abandoned.iter().filter(|_| !callers.is_empty()) {
-            let wanted = ToDevice::LiftWanted { board, user: embargo.user };
-            self.audiences.links.reply(caller.session, Pace::Soon, &wanted);
+        for caller in callers.iter().take(1) {
+            for user in abandoned.iter().map(|embargo| embargo.user) {
+                self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::LiftWanted { board, user });
+            }
         }
     }
 

@@ -8,18 +8,20 @@ use std::time::Duration;
 use tessellate_device::Code;
 use tessellate_device::membership::{Change, ChangeId, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, nth_board, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::lift::Lift;
 use tessellate_wire::log::{Head, LogId, Run};
-use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{BoardId, DeviceId, Features, GroupId, SecretKey, StreamId, Topic, encode};
+use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
+use tessellate_wire::{
+    BlobId, BoardId, DeviceId, Features, GroupId, Hash, SecretKey, StreamId, Topic, encode,
+};
 
 use super::presenting::with_absent_writer;
 use super::renewing::{SECRET, has_read_secret, type_and_delete, withhold_records, world};
-use super::{ask_for_snapshot, notice_from, parse_notice, write};
+use super::{ask_for_snapshot, notice_from, notices_from, parse_notice, write};
 use crate::liars::tell_in;
 use crate::trimmed::newcomers::pry;
-use crate::{add_member, await_key, meter, move_to, pin, request_from, subscribed_by, team};
+use crate::{add_member, await_key, cut_from_peers, meter, move_to, pin, request_from, subscribed_by, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -30,6 +32,7 @@ fn ask_to_add(world: &mut World, admin: Dev, group: GroupId, guest: Dev, role: R
 /// The admin is switched off before any snapshot or lift of its has left.
 fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> (Dev, ChangeId) {
     let [guest] = world.add_users();
+    world.run_for(ms(1_000));
     world.tamper(move |packet| match request_from(packet, admin) {
         Some(Request::Submit { topic: Topic::Lifts(_) | Topic::Blob(..), .. }) => Fate::Drop,
         _ => Fate::Deliver,
@@ -191,7 +194,7 @@ fn another_admin_takes_over_from_a_sharer_that_has_vanished() {
         type_and_delete(&mut world, ann, group);
         let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Viewer);
         if !is_guest_waiting {
-            world.run_for(11 * MINUTE);
+            world.run_for(ms(5_000));
             world.restart(bea);
             world.run_for(MINUTE);
             world.kill(bea);
@@ -255,7 +258,7 @@ fn a_relay_that_has_skipped_the_add_still_hides_what_was_presented_for_it() {
     assert!(!has_read_secret(&mut world, guest, group));
 }
 
-/// They were still in the sharer's outbox, and so are no older than the add.
+/// They are no older than the add.
 #[test]
 fn a_relay_that_has_the_lift_and_none_of_the_board_passes_on_no_deleted_edits_later() {
     let mut world = world(12);
@@ -265,17 +268,21 @@ fn a_relay_that_has_the_lift_and_none_of_the_board_passes_on_no_deleted_edits_la
     pin(&mut world, guest, relay(4));
     world.open(ann, board);
     world.run_for(ms(1_000));
-    world.tamper(move |packet| match request_from(packet, ann) {
-        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
-        _ => Fate::Deliver,
-    });
-    [SECRET, "for everyone"].into_iter().for_each(|value| _ = world.set(ann, board, "note", value));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(1_000));
     let change = ask_to_add(&mut world, ann, group, guest, Role::Viewer);
+    world.tamper(move |packet| {
+        if lifts_from(ann)(packet) + notices_from(ann)(packet) > 0 { Fate::Drop } else { Fate::Deliver }
+    });
     world.run_until("it has joined", |world| world.is_member(guest, group));
+    withhold_records(&mut world, board, vec![relay(4)]);
+    [SECRET, "for everyone"].into_iter().for_each(|value| _ = world.set(ann, board, "note", value));
+    world.run_for(ms(2_000));
+    world.kill(ann);
     world.open(guest, board);
     world.stop_tampering();
     withhold_records(&mut world, board, vec![relay(4)]);
-    world.restart(ann);
+    world.start(ann);
     world.await_outcome(ann, change).unwrap();
     world.run_for(ms(5_000));
     world.stop_tampering();
@@ -298,6 +305,64 @@ fn a_user_under_an_embargo_saves_its_edits_and_is_told_why_it_cannot_read() {
     world.start(ann);
     assert!(!has_read_secret(&mut world, guest, group));
     world.settle();
+}
+
+/// A known issue: no device carries a lift, as it does an epoch.
+#[test]
+#[should_panic(expected = "the guest sees no edit")]
+fn a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_was_cut_off_before_the_lift() {
+    let mut world = world(15);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, change) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.run_for(ms(2_000));
+    cut_from_peers(&mut world, relay(4));
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+    [ann, guest].into_iter().for_each(|device| pin(&mut world, device, relay(4)));
+    world.set(ann, group, "after", "the cut");
+    world.run_for(MINUTE);
+    assert!(world.has_ever_stored(guest, "the cut"), "the guest sees no edit");
+}
+
+/// Its writer claims far more records than there are.
+#[test]
+fn a_made_up_confirmation_takes_no_later_records_from_a_newcomer() {
+    let mut setup = Setup::new(16);
+    (setup.limits.trim_grace_s, setup.limits.keep_trimmed_s) = (2, 86_400);
+    let mut world = World::with(setup);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, bob, group, 1);
+    let (topic, board) = (Topic::of_group(group), group.first_board());
+    let notice = SnapshotNotice {
+        blob: BlobId::Long([7; 32]),
+        bytes: 1,
+        covers: vec![(LogId { relay: relay(1), run: 1 }, Head { position: 1 << 30, hash: Hash([7; 32]) })],
+        releases: Vec::new(),
+        holds: Vec::new(),
+        awaits: BTreeSet::new(),
+        inputs: None,
+        is_urgent: false,
+        tally: Hash::ZERO,
+    };
+    let (epoch, author) = (world.group(bob, group).unwrap().epoch, world.device_id(bob));
+    let header = Header { kind: Kind::Snapshot, epoch, author, stream: StreamId([0; 8]), sequence: 1 };
+    let record =
+        Record::author(&topic, header, &encode(&notice), &world.device(bob).membership().identity().key);
+    let to = world.federation().owner(relay(1), group.shard()).into();
+    let message = Message::ToRelay(ToRelay::Request(Request::Notice { board, record: record.into() }));
+    world.inject(Packet { from: bob.into(), to, message });
+    world.run_for(MINUTE);
+    type_and_delete(&mut world, ann, group);
+    let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.run_for(MINUTE);
+    write(&mut world, ann, group, 3);
+    world.run_for(ms(1_000));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(MINUTE);
+    assert_eq!(pry(&mut world, guest, topic), 3);
 }
 
 #[test]
@@ -348,17 +413,65 @@ fn a_liar_that_asks_for_a_needless_lift_hides_nothing_from_a_member() {
 }
 
 #[test]
-fn the_boards_are_not_lost_when_the_only_admin_left_is_under_an_embargo() {
+fn no_admin_takes_over_an_add_that_follows_an_unsaved_deletion() {
+    let mut world = world(17);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    add_member(&mut world, ann, group, 2, Role::Admin);
+    let edit = world.set(ann, group, "note", SECRET);
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(ann, group, "note", "for everyone");
+    world.open(guest, group);
+    let change = ask_to_add(&mut world, ann, group, guest, Role::Viewer);
+    world.run_for(ms(20_000));
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn an_admin_that_connects_to_add_the_user_again_or_to_hand_over_lifts_its_embargo_first() {
+    for hands_over in [false, true] {
+        let mut world = world(18);
+        let ([ann], group) = team(&mut world);
+        let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+        world.kill(bea);
+        type_and_delete(&mut world, ann, group);
+        let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+        world.run_for(ms(5_000));
+        world.start(bea);
+        world.run_until("it knows of the add", |world| {
+            world.group(bea, group).map(|it| it.epoch) == world.group(guest, group).map(|it| it.epoch)
+        });
+        let user = world.user(guest);
+        let change = match hands_over {
+            true => Change::SetRole { user, role: Role::Admin },
+            false => Change::Add { users: vec![user], role: Role::Editor },
+        };
+        world.commit(bea, group, change);
+        world.kill(bea);
+        world.open(guest, group);
+        assert!(!has_read_secret(&mut world, guest, group));
+    }
+}
+
+/// Its promoter never hears of the embargo, like one of release 0.7.
+#[test]
+fn a_promoted_user_gets_no_board_while_another_member_is_left_and_loses_none_after_that() {
     let mut world = world(10);
     let ([ann], group) = team(&mut world);
     let bea = add_member(&mut world, ann, group, 2, Role::Admin);
     type_and_delete(&mut world, ann, group);
     let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
-    world.run_for(ms(2_000));
+    world.run_for(ms(1_000));
     world.commit(bea, group, Change::SetRole { user: world.user(guest), role: Role::Admin });
-    world.run_for(ms(2_000));
     world.kill(bea);
+    world.run_for(ms(2_000));
     world.commit(guest, group, Change::Remove { user: world.user(ann) });
+    world.commit(guest, group, Change::SetRole { user: world.user(bea), role: Role::Viewer });
     assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 0);
     world.commit(guest, group, Change::Remove { user: world.user(bea) });
     world.open(guest, group);

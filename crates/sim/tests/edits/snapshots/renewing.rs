@@ -733,6 +733,15 @@ fn nor_do_relays_that_know_of_no_gap_after_an_add_or_a_link_on_any_board() {
 #[test]
 #[should_panic(expected = "a board waits for a majority")]
 fn a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space() {
+    cut_off_after_an_add_to_a_large_space(Role::Admin);
+}
+
+#[test]
+fn it_does_if_a_lift_has_named_every_board() {
+    cut_off_after_an_add_to_a_large_space(Role::Viewer);
+}
+
+fn cut_off_after_an_add_to_a_large_space(role: Role) {
     let mut world = world(1);
     let (([ann], group), [guest]) = (team(&mut world), world.add_users());
     let boards = Vec::from_iter((1..35).map(|number| nth_board(group, number)));
@@ -743,7 +752,7 @@ fn a_relay_that_is_cut_off_after_an_add_serves_all_of_a_large_space() {
     }
     crate::move_to(&mut world, guest, relay(4));
     crate::pin(&mut world, guest, relay(4));
-    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Admin });
+    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role });
     world.run_until("it has joined", |world| world.is_member(guest, group));
     (0..4).for_each(|other| world.cut(relay(4), relay(other)));
     world.run_for(ms(5_000));

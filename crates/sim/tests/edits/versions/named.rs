@@ -67,9 +67,9 @@ fn a_version_holds_the_attachments_of_its_time_until_it_is_deleted() {
     let version = save(&mut world, ann, group).unwrap();
     let later = add_attachment(&mut world, ann, group, 1_000);
     world.close(bob, group);
+    // After a removal in the version's own second, the first fold only publishes what the version holds.
+    world.run_for(ms(1_000));
     [shown, later].into_iter().for_each(|blob| remove_attachment(&mut world, bob, group, blob));
-    // If that was in the version's own second, the first fold only publishes what the version holds.
-    snapshot(&mut world, ann, group);
     erase_what_is_released(&mut world, ann, group);
     assert_eq!([earlier, shown, later].map(|blob| relays_with(&mut world, group, blob)), [0, 5, 0]);
 
