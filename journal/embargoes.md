@@ -13,7 +13,7 @@ The work of a share stays what it was. Only its place moves, from before the com
 2. Otherwise it signs the add with an *embargo*. Relays read that from the certified epoch, and give the user nothing of any board.
 3. The admin goes on preparing, newest boards first, and *lifts* the embargo board by board and at last for all. Lifts are signed records in a small topic of the group.
 4. A newcomer that opens a board has it moved to the front. If the sharer does not answer, relays ask another admin, which takes over the whole job.
-5. The add's outcome still means that the newcomer can read with nobody online. A new event tells of the commit.
+5. The add's outcome still means that the newcomer can read with nobody online. The list of members shows the commit.
 
 A relay that has the add and lacks the lift serves nothing, so lag and partitions fail closed.
 
@@ -54,4 +54,59 @@ Relays date every snapshot of up to that many records before the joining. Raisin
 |---|---|
 | The feature is off | A relay of 0.7 withholds nothing. This is the same code, without the mark. |
 | The add of an admin | It could remove everyone who can lift its embargo. Relays would then have to give it the deleted content, or lose the boards. |
+| The device has unsaved edits in the group | Another admin that took over would not know of a deletion among them. |
+| Two relays are out of reach | They can save edits, and would show the newcomer none for as long as they lacked its lift. |
+| A later removal would undo the add | It is refused, as before. |
 | A new link | Nobody can use it before its maker hands it out, which follows the outcome. Holding each guest until a writer is online would break the promise that a link works with nobody there. |
+
+## Numbers
+
+The machine was shared, with a load of 120 to 270 on 32 cores. So each figure is from one run, the lab called its runs void, and counts deserve more trust than times.
+
+| 60 changes in a second among 90 full devices, over five regions | Release 0.7, on a calm machine | With embargoes |
+|---|---|---|
+| Until an added user has joined: median, slowest | 4.5 to 5.2 s, 6.7 to 8.4 s | 1.2 s, 1.6 s |
+| Until the slowest add has ended | The same | 5.7 s |
+| Epochs | 15 to 16 | 4 |
+| Snapshots | 41 to 48 | 6 |
+
+Sharers made two of those six. The other four were proposals that no share called for, probably by confirmers whose folds the burst's removals had overtaken.
+In the simulator twelve admins share one snapshot, and their adds end after 3.1 to 3.6 s: the commit takes 1.3, and then the fold, the upload, the confirmation, the witnesses and the lift take 0.25 to 0.5 each.
+
+| A space of 2,000 boards, each with a fresh deletion, on loopback with [this program](embargoes.rs) | Joined | An old board read | Ended |
+|---|---|---|---|
+| By the boards' author | 86 ms | 132 to 170 ms | 62 s |
+| Again | 63 ms | 64 to 87 ms | 64 ms |
+| By its second device | 210 ms | 76 to 164 ms | 29 s |
+| Again, twice | 200, 216 ms | 48 to 150 ms | 9.7, 8.3 s |
+
+The last row had a cause of its own. A board's mark as unread also counted as "not read by the device", so every add opened every such board again. A share now notes how often relays had listed the board, and skips it while that stands.
+A script shows that no board is opened again. The row was not timed after that.
+
+### Renewing soon after a deletion
+
+One writer overwrites a value every 10 s, for a minute on each of 20 boards in turn, and then adds someone. This is simulated.
+
+| `renews_after` | Snapshots before the add | For the add | The add ends after |
+|---|---|---|---|
+| 600 s, the default | 10 | 10 | 3.6 s |
+| 60 s | 19 | 1 | 1.9 s |
+| 15 s | 59 | 1 | 2.1 s |
+
+A wait of about one sitting leaves next to nothing to prepare, for no more snapshots in all. A board that is edited all day would get ten times as many, so the default stays. Renewing when a board is closed would have the gain without that cost.
+
+## Wrong guesses
+
+- We dropped the wait of 3 s for a confirmation, since an add goes ahead without one anyway. A racing snapshot then leaked in five of ten scripts: writers decline a stale proposal only beside a confirmed snapshot. The wait is back, after the commit.
+- Each lift began the relay's survey of its peers anew, and twelve lifts kept newcomers out for a second. The survey now runs during the embargo, and is repeated only if the relay lacks the named snapshot.
+- A sole writer was not asked to confirm its own presentation, since the question came before the snapshot was listed. Until now the newcomer was no writer yet at that moment. It cost 3 s on every board.
+- A model tester found a leak in the first version. The add overtook its own device's unsaved deletion, and another admin took over with the secret as live content.
+- It also ended an embargo by promoting the newcomer from a second device and leaving. The embargo then ended when no other *admin* was left. Now any other member keeps it, and an admin that connects lifts it first.
+
+## What is still open
+
+- An admin that has been connected all along hears of an abandoned embargo only with the next epoch. So its second add of that user can end a moment before the boards are readable. A device of 0.7 never hears of it.
+- The add ends once two relays have its lift. If both fail before a third has it, the newcomer waits for one of them or for an admin.
+- Only admins lift. An editor could do so for a board with nothing deleted.
+- A writer that makes up a confirmation during the share itself can inflate the lift's number. Newcomers then cannot read under later snapshots to undo them. One that is made up earlier is forgotten.
+- A large space still takes 30 ms a board, four at a time.

@@ -14,7 +14,7 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
     BlobId, BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId,
-    RelaySet, Rng, Set, StreamId, Time, Topic, UserId,
+    RelaySet, Rng, Set, StreamId, Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -323,7 +323,7 @@ impl<S: Store> Host for Context<S> {
         Context::owe_lift(self, group, wish, user, rank)
     }
 
-    fn awaiting_lifts(&self, group: GroupId) -> Vec<UserId> {
+    fn awaiting_lifts(&self, group: GroupId) -> Vec<Unlifted> {
         self.unlifted_users(group)
     }
 

@@ -107,9 +107,9 @@ impl<S: Store> Context<S> {
     }
 
     /// The users whose lifts the device owes, unless a missing key stands in the way.
-    pub(crate) fn unlifted_users(&self, group: GroupId) -> Vec<UserId> {
+    pub(crate) fn unlifted_users(&self, group: GroupId) -> Vec<Unlifted> {
         let lifting = self.embargoes.by_group.get(&group).filter(|_| !self.share_awaits_keys(group));
-        lifting.into_iter().flat_map(|lifting| lifting.owed.values()).map(|owed| owed.user.user).collect()
+        lifting.into_iter().flat_map(|lifting| lifting.owed.values()).map(|owed| owed.user).collect()
     }
 
     pub(super) fn wake_for_embargoes(&mut self) {

@@ -10,7 +10,7 @@ use super::{Context, Goal, Group};
 use crate::changes::Part;
 use crate::refused::HAS_PUBLISHED;
 use crate::rows::Table;
-use crate::{ChangeId, Refused};
+use crate::{ChangeId, Refused, Unlifted};
 
 /// Wishes in the same lane go out one at a time, since relays keep no order between intents.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,7 +47,9 @@ impl Group {
         let (mut overtaken, mut embargoed): (Vec<u64>, Set<u64>) = Default::default();
         let (unlifted, mut has_rivals, mut has_residue) =
             (context.host.awaiting_lifts(self.id()), None, None);
-        let is_lifting = !unlifted.is_empty() || context.changes.is_posting_to(Topic::Lifts(self.id()));
+        // A relay's word alone must not keep the user from leaving.
+        let is_lifting = unlifted.iter().any(|it| it.change.is_some())
+            || context.changes.is_posting_to(Topic::Lifts(self.id()));
         let is_barrier = |goal: &Goal| goal.lane(own_user) == Some(Lane::Everything);
         let goals = self.wishes.iter().map(|(id, wish)| (id, &wish.goal));
         let pressing: Vec<_> =
@@ -323,11 +325,11 @@ impl Goal {
     }
 
     /// Whether it could leave these users with no admin to lift their embargo, or end before they can read.
-    fn must_follow_lifts(&self, own_user: UserId, unlifted: &[UserId], is_lifting: bool) -> bool {
+    fn must_follow_lifts(&self, own_user: UserId, unlifted: &[Unlifted], is_lifting: bool) -> bool {
         match self {
             Goal::Act(Action::Delete) => false,
             Goal::Add { user, .. } | Goal::Act(Action::SetRole { user, role: Role::Admin })
-                if unlifted.contains(user) =>
+                if unlifted.iter().any(|it| it.user == *user) =>
             {
                 true
             }

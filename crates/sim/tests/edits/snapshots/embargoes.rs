@@ -451,7 +451,8 @@ fn an_admin_that_connects_to_add_the_user_again_or_to_hand_over_lifts_its_embarg
             true => Change::SetRole { user, role: Role::Admin },
             false => Change::Add { users: vec![user], role: Role::Editor },
         };
-        world.commit(bea, group, change);
+        let change = world.change(bea, group, change);
+        assert_eq!(world.await_outcome(bea, change).is_ok(), hands_over, "it has no device left to seat");
         world.kill(bea);
         world.open(guest, group);
         assert!(!has_read_secret(&mut world, guest, group));
