@@ -43,6 +43,8 @@ struct Lifting {
     /// Those that a user waits for.
     wanted: BTreeSet<BoardId>,
     unknown_boards: usize,
+    /// Users that a relay has named before the device had the epochs that add them.
+    named_early: BTreeSet<UserId>,
     /// The device makes no snapshot before then, since another sharer's may do.
     turn: Option<Time>,
 }
@@ -109,7 +111,14 @@ impl<S: Store> Context<S> {
     /// The users whose lifts the device owes, unless a missing key stands in the way.
     pub(crate) fn unlifted_users(&self, group: GroupId) -> Vec<Unlifted> {
         let lifting = self.embargoes.by_group.get(&group).filter(|_| !self.share_awaits_keys(group));
-        lifting.into_iter().flat_map(|lifting| lifting.owed.values()).map(|owed| owed.user).collect()
+        let early = lifting.into_iter().flat_map(|lifting| &lifting.named_early);
+        let early = early.map(|user| Unlifted { user: *user, joined: 0, change: None });
+        lifting
+            .into_iter()
+            .flat_map(|lifting| lifting.owed.values())
+            .map(|owed| owed.user)
+            .chain(early)
+            .collect()
     }
 
     pub(super) fn wake_for_embargoes(&mut self) {
@@ -129,7 +138,14 @@ impl<S: Store, D: Document> Device<S, D> {
         if !self.core.context.config.takes_snapshots || !self.is_admin_of(board.group) {
             return;
         }
-        let Some(wish) = self.wish_for(board.group, user) else { return };
+        let Some(wish) = self.wish_for(board.group, user) else {
+            if !self.core.membership.is_current(board.group) {
+                let early =
+                    &mut self.core.context.embargoes.by_group.entry(board.group).or_default().named_early;
+                early.extend((early.len() < Lift::MAX_USERS).then_some(user));
+            }
+            return;
+        };
         let context = &mut self.core.context;
         let is_known = board.is_first()
             || board.key == BoardKey::INDEX
@@ -161,7 +177,17 @@ impl<S: Store, D: Document> Device<S, D> {
         Some(wish)
     }
 
+    fn take_over_when_current(&mut self, group: GroupId) {
+        let is_due = self.core.membership.is_current(group) || !self.is_admin_of(group);
+        let lifting = self.core.context.embargoes.by_group.get_mut(&group).filter(|_| is_due);
+        for user in lifting.map(|lifting| std::mem::take(&mut lifting.named_early)).unwrap_or_default() {
+            self.handle_lift_wanted(group.first_board(), user);
+            self.core.membership.resume_wishes(group);
+        }
+    }
+
     pub(super) fn advance_embargoes(&mut self, group: GroupId) {
+        self.take_over_when_current(group);
         let Some(lifting) = self.core.context.embargoes.by_group.get(&group) else { return };
         let (owed, is_admin) = (lifting.owed.clone(), self.is_admin_of(group));
         let awaits_keys = self.core.context.share_awaits_keys(group);
@@ -181,7 +207,8 @@ impl<S: Store, D: Document> Device<S, D> {
         self.lift_all(group, &ready);
         self.lift_prepared(group);
         let context = &mut self.core.context;
-        if context.embargoes.by_group[&group].owed.is_empty() && !context.is_sharing_group(group) {
+        let lifting = &context.embargoes.by_group[&group];
+        if lifting.owed.is_empty() && lifting.named_early.is_empty() && !context.is_sharing_group(group) {
             context.embargoes.by_group.remove(&group);
         }
     }
