@@ -238,19 +238,21 @@ fn a_relay_whose_clock_has_just_jumped_back_loses_no_invitation_to_a_quota() {
 
 #[test]
 fn a_commit_takes_the_date_of_the_nodes_that_vote_on_it() {
-    change_groups_of_cells_with_two_dates(1);
+    change_groups_of_cells_with_two_dates(Setup::new(1));
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "waits for a date")]
 fn a_commit_takes_that_date_promptly_in_every_run() {
-    (2..20).for_each(change_groups_of_cells_with_two_dates);
+    (2..30).for_each(|seed| {
+        change_groups_of_cells_with_two_dates(Setup { founds_alone: false, ..Setup::new(seed) })
+    });
 }
 
 /// The devices use the first node of a relay, and all those have the right date.
-fn change_groups_of_cells_with_two_dates(seed: u64) {
-    let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(seed) });
+fn change_groups_of_cells_with_two_dates(setup: Setup) {
+    let mut world = World::with(Setup { owners: [2; 5], ..setup });
     let [ann, bob] = world.add_users();
     let groups: Vec<_> = (0..6).map(|_| world.group_of(ann, &[bob])).collect();
     let voter = |world: &World, seat, group: &GroupId| world.federation().owner(relay(seat), group.shard());

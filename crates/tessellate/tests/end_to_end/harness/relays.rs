@@ -26,24 +26,46 @@ impl Relays {
     }
 
     pub fn start_with(nodes_per_relay: usize, configure: impl Fn(&mut NodeFile)) -> Relays {
-        let folder = tempfile::tempdir().unwrap();
-        let mut cluster =
-            Layout::local(nodes_per_relay).unwrap().create(&folder.path().join("relays")).unwrap();
-        for node in &mut cluster.nodes {
-            node.config.disk.faults_file = Some("faults.toml".into());
-            configure(&mut node.config);
-            node.save().unwrap();
+        let spawn = || {
+            let folder = tempfile::tempdir().unwrap();
+            let mut cluster =
+                Layout::local(nodes_per_relay).unwrap().create(&folder.path().join("relays")).unwrap();
+            for node in &mut cluster.nodes {
+                node.config.disk.faults_file = Some("faults.toml".into());
+                configure(&mut node.config);
+                node.save().unwrap();
+            }
+            Relays::spawn(cluster, folder)
+        };
+        let mut relays = spawn();
+        if relays.has_lost_a_port() {
+            relays = spawn();
         }
-        Relays::run(cluster, folder)
+        relays.wait_until(Report::has_started);
+        relays
     }
 
     /// Starts a cluster that lies in `folder`.
     pub fn run(cluster: Cluster, folder: TempDir) -> Relays {
+        let mut relays = Relays::spawn(cluster, folder);
+        relays.wait_until(Report::has_started);
+        relays
+    }
+
+    fn spawn(cluster: Cluster, folder: TempDir) -> Relays {
         cluster.nodes.iter().for_each(|node| await_release(&node.config));
         let mut relays = Relays { processes: cluster.nodes.iter().map(|_| None).collect(), cluster, folder };
         relays.restart(0..relays.processes.len());
-        relays.wait_until(Report::has_started);
         relays
+    }
+
+    /// Another program may take a port between its being found free and a node's start.
+    fn has_lost_a_port(&mut self) -> bool {
+        for (node, process) in self.cluster.nodes.iter().zip(self.processes.iter_mut().flatten()) {
+            eventually(|| process.try_wait().unwrap().is_some() || node.report().is_ok());
+        }
+        (0..self.processes.len())
+            .any(|node| std::fs::read_to_string(self.log(node)).unwrap().contains("Address already in use"))
     }
 
     pub fn node(&self, node: usize) -> &ClusterNode {
