@@ -72,6 +72,8 @@ pub struct Status {
     pub sync_wait: Duration,
     /// That is too long for the node to count as a voter.
     pub is_disk_stuck: bool,
+    /// Its last write, or the one under way, has taken a second or more.
+    pub is_disk_slow: bool,
     /// Boards whose writers have been asked for a snapshot more than once.
     #[serde(default)]
     pub snapshots_overdue: usize,

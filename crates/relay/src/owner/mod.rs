@@ -520,6 +520,7 @@ impl<S: Store> Owner<S> {
         Status {
             can_vote: self.shared.epochs.can_vote() && !self.troubles().lacks_votes,
             is_disk_stuck: self.shared.when_synced.is_stuck(self.shared.cx.now()),
+            is_disk_slow: self.troubles().has_slow_disk,
             has_records_in_reach: Some(self.has_records_in_reach()),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),

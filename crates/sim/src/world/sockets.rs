@@ -48,6 +48,8 @@ enum Segment {
     Open,
     /// With the bytes that the node has yet to be told are written.
     Frame(Bytes, usize),
+    /// With the time to come back.
+    TurnedAway(Duration),
     Close,
 }
 
@@ -164,7 +166,7 @@ impl World {
                 }
                 if let Err(retry) = self.knock(node) {
                     self.note(format_args!("{:?} turns {device:?} away for {retry:?}", Place::from(node)));
-                    return self.push(index, Direction::Down, Segment::Close, Duration::ZERO);
+                    return self.push(index, Direction::Down, Segment::TurnedAway(retry), Duration::ZERO);
                 }
                 self.carry_on_line(index, Direction::Down, HANDSHAKE_BYTES);
                 let mut session = None;
@@ -199,6 +201,10 @@ impl World {
                 self.feed_device(device, |core| core.handle_frame(connection, &frame));
             }
             (Segment::Frame(..), None) => self.push(index, Direction::Up, Segment::Close, Duration::ZERO),
+            (Segment::TurnedAway(retry), Some(connection)) => {
+                self.sockets[index].connection = None;
+                self.feed_device(device, |core| core.handle_turned_away(connection, retry));
+            }
             (_, Some(connection)) => {
                 self.sockets[index].connection = None;
                 self.feed_device(device, |core| core.handle_closed(connection));
@@ -255,7 +261,7 @@ impl World {
         let bytes = match &segment {
             Segment::Open => HANDSHAKE_BYTES,
             Segment::Frame(frame, _) => frame.len(),
-            Segment::Close => 0,
+            Segment::TurnedAway(_) | Segment::Close => 0,
         };
         let arrival = self.carry_on_line(index, direction, bytes) + delay + self.latency(from, to);
         let pipe = &mut self.sockets[index].pipes[direction as usize];

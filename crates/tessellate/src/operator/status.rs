@@ -251,6 +251,9 @@ fn state(report: &Report) -> String {
         ([], false, true) if report.core.bucket.as_ref().is_some_and(|bucket| bucket.keeps_versions) => {
             "ready, but its bucket keeps versions of erased attachments".into()
         }
+        ([], false, true) if report.core.is_disk_slow => {
+            "ready, but its disk takes over a second to sync".into()
+        }
         ([], false, true) => "ready".into(),
         _ if does_bucket_fail => format!(
             "keeping shards [{}], and its bucket fails; if their new owner cannot finish, mend that or write this node off",
