@@ -205,10 +205,8 @@ impl Driver {
         let devices_since = self.parts.devices.unread_since();
         self.parts.devices.begin_reading(now);
         let arrivals = [self.read_trunks(now), devices_since];
-        let age = |since: Option<Instant>| since.map_or(Duration::ZERO, |since| now - since);
-        let (oldest, unread) =
-            (age(arrivals.into_iter().flatten().min()), age(self.parts.trunks.unread_since()));
-        self.core.set_lag(Lag { oldest, unread, last_turn: self.last_turn });
+        let oldest = now - arrivals.into_iter().flatten().min().unwrap_or(now);
+        self.core.set_lag(Lag { oldest, last_turn: self.last_turn });
         self.parts.devices.finish_reading(&mut self.core, now);
         self.end_turn(now);
     }

@@ -62,7 +62,7 @@ pub struct Context {
     pub health: Health,
     /// It gets too little processor time for live work. It only keeps its copy and its vote, in few and large steps.
     pub is_starved: bool,
-    /// The age of the oldest frame that has reached this machine and is still unread. That time is nobody's silence.
+    /// The age of the oldest frame that has been put off for want of time. That time is nobody's silence.
     pub unread_for: Duration,
     pub scheduler: Scheduler,
     pub rng: Rng,

@@ -52,8 +52,6 @@ pub struct Node<S> {
 pub struct Lag {
     /// Of the oldest packet that was read in this turn, when the turn began.
     pub oldest: Duration,
-    /// The same of the oldest packet from a node that is left in its socket.
-    pub unread: Duration,
     /// From the start of the last turn until its answers had left.
     pub last_turn: Duration,
 }
@@ -392,10 +390,10 @@ impl<S: Store> Node<S> {
     pub fn end_turn(&mut self) {
         let now = self.owner.shared.cx.now();
         self.owner.shared.cx.scheduler.begin_turn(now - self.due);
-        let (queued, Lag { oldest, unread, last_turn }) = (self.live.wait(now), self.lag);
+        let (queued, Lag { oldest, last_turn }) = (self.live.wait(now), self.lag);
         let put_off = self.put_off.wait(now);
-        self.owner.shared.cx.unread_for = unread + put_off;
-        let age = oldest.max(queued).max(unread + put_off).max(now - self.due);
+        self.owner.shared.cx.unread_for = put_off;
+        let age = oldest.max(queued).max(put_off).max(now - self.due);
         self.owner.vitals.pressure.note_turn(now, age, last_turn);
         self.take_in(now);
         self.owner.review_brake(queued);

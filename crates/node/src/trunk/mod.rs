@@ -120,15 +120,12 @@ impl Trunks {
             let now = self.read_packets();
             first_arrival = first_arrival.or(self.inbox.first_arrival());
             self.poll_links(now, &mut deliver);
-            if !self.socket.is_readable || self.turn_began.elapsed() > LONGEST_READING {
+            // What waited for this turn is all read, or a slow node's heartbeats would fall ever further behind.
+            let is_old = self.inbox.first_arrival().is_some_and(|at| at < self.turn_began);
+            if !self.socket.is_readable || !is_old && self.turn_began.elapsed() > LONGEST_READING {
                 return first_arrival;
             }
         }
-    }
-
-    /// If packets are left in the socket, a time before which all have been read.
-    pub fn unread_since(&self) -> Option<Instant> {
-        self.inbox.first_arrival().filter(|_| self.socket.is_readable)
     }
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {

@@ -14,7 +14,7 @@ pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 pub const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// A link that has carried no frame is closed, as is one left over from a failover.
 pub const UNUSED: Duration = Duration::from_secs(30);
-/// A turn stops reading, so that a flood of packets cannot keep the node from answering any.
+/// A turn stops reading what has come since it began, so that a flood of packets cannot keep the node from answering any.
 pub const LONGEST_READING: Duration = Duration::from_millis(80);
 /// After a peer's last bulk: it is no longer told how long this node's turns are.
 pub const BULK_MEMORY: Duration = Duration::from_secs(1);

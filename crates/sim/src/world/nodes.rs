@@ -161,9 +161,7 @@ impl World {
                 }
             }
         }
-        let machine = self.machine(node);
-        let deadline = machine.core.as_ref()?.deadline();
-        Some(if machine.processor.socket.is_empty() { deadline } else { Time(0) })
+        self.machine(node).core.as_ref().map(|core| core.deadline())
     }
 
     pub(super) fn step_log(&mut self, node: NodeId) {

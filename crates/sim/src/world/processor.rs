@@ -29,7 +29,6 @@ pub(super) const HANDSHAKE_NS: u64 = 200_000;
 pub(super) const TURNING_AWAY_NS: u64 = 20_000;
 /// As in a real node's turn.
 const LONGEST_HANDLING: Duration = Duration::from_millis(60);
-const LONGEST_READING: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub struct Processor {
@@ -51,7 +50,7 @@ impl Processor {
         self.owed_ns += cost_ns;
     }
 
-    /// Reads for as long as a real node would, and tells the core what waited.
+    /// Reads as a real node does, and tells the core what waited.
     pub(super) fn read_socket(&mut self, core: &mut Core, now: Time) {
         let (share, owed_ns) = (self.share.unwrap_or(f64::INFINITY), &mut self.owed_ns);
         let began_ns = *owed_ns + signatures_ns() + core.store_mut().spent_ns.get();
@@ -60,21 +59,16 @@ impl Processor {
             let spent_ns = *owed_ns + signatures_ns() + core.store_mut().spent_ns.get() - began_ns;
             Duration::from_nanos(spent_ns).div_f64(share)
         };
-        let first_arrival = |socket: &VecDeque<(Time, _, _, _)>| socket.front().map(|(at, ..)| *at);
-        let arrivals = [first_arrival(&self.socket), self.waiting_since.take()];
+        let arrivals = [self.socket.front().map(|(at, ..)| *at), self.waiting_since.take()];
         let oldest = now - arrivals.into_iter().flatten().min().unwrap_or(now);
         while core.handle_put_off_frame() && spend(core, INPUT_NS) < LONGEST_HANDLING {}
-        let reads_until = spend(core, 0) + LONGEST_READING;
-        while spend(core, 0) < reads_until
-            && let Some((_, from, lane, frame)) = self.socket.pop_front()
-        {
+        for (_, from, lane, frame) in self.socket.drain(..) {
             match spend(core, INPUT_NS + BYTE_NS * frame.len() as u64) < LONGEST_HANDLING {
                 true => core.handle_peer_frame(from, lane, &frame),
                 false => core.put_off_peer_frame(from, lane, &frame),
             }
         }
-        let unread = now - first_arrival(&self.socket).unwrap_or(now);
-        core.set_lag(Lag { oldest, unread, last_turn: std::mem::take(&mut self.last_turn) });
+        core.set_lag(Lag { oldest, last_turn: std::mem::take(&mut self.last_turn) });
     }
 }
 
