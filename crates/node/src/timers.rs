@@ -12,8 +12,6 @@ pub const WATCH_EVERY: Duration = Duration::from_millis(200);
 pub const WATCH_CLOSELY_EVERY: Duration = Duration::from_millis(10);
 /// A turn has handled peers' frames for this long: it takes only the heartbeats from the rest, and keeps those for later.
 pub const LONGEST_HANDLING: Duration = Duration::from_millis(60);
-/// The main thread has begun no turn for this long, as even an idle one would have: fewer connections are taken.
-pub const TURN_OVERDUE: Duration = Duration::from_millis(250);
 /// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
 /// A node compares its blocklist with one sibling's.

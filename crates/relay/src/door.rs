@@ -15,6 +15,8 @@ const HALVING_WAIT: Duration = Duration::from_micros(12_500);
 /// What is unused is saved up for so long, and always for this many.
 const BURST: Duration = Duration::from_millis(250);
 const LEAST_BURST: f32 = 8.0;
+/// Those who are turned away come back at the rate of the moment, but at least at this, since the wait may soon be over.
+const LEAST_RETURNS_PER_S: f32 = 64.0;
 /// The node may have time again long before it has served all that it has turned away.
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
@@ -39,7 +41,7 @@ impl Door {
             self.spent += 1.0 / burst;
             return Ok(());
         }
-        self.promised += Duration::from_secs_f32(1.0 / per_s);
+        self.promised += Duration::from_secs_f32(1.0 / per_s.max(LEAST_RETURNS_PER_S));
         if self.promised > LONGEST_RETRY {
             // Round again, or all the rest would come back together.
             self.promised -= LONGEST_RETRY / 2;

@@ -105,7 +105,8 @@ impl Pressure {
         };
         let more = match live.div_duration_f32(SLOW_WAIT) {
             _ if !is_outdone => 0.0,
-            excess @ 1.0.. => excess * SHARE_FOR_LIVE_WORK,
+            // A few at first, since this may be no more than a second hiccup.
+            excess @ 1.0.. => (excess * SHARE_FOR_LIVE_WORK).min(self.sent_away + SHARE_FOR_LIVE_WORK),
             _ if requests >= SLOW_WAIT => SHARE_FOR_REQUESTS,
             _ => 0.0,
         };
@@ -150,6 +151,7 @@ mod tests {
         };
         assert_eq!([1, 3].map(ticks_unready), [0, 12]);
         assert_eq!(after([0, 1_900, 0], 0, 0).sent_away(), 0.0);
+        assert_eq!(after([0, 1_900, 1_900, 0], 0, 0).sent_away(), SHARE_FOR_LIVE_WORK);
     }
 
     #[test]
@@ -169,7 +171,7 @@ mod tests {
         let enough = after([100; 5].into_iter().chain([70; 50]), 0, 0);
         assert_eq!((enough.sent_away(), enough.room(), enough.is_starved()), (0.25, 0, false));
         assert_eq!(after([100; 5].into_iter().chain([10; 10]), 0, 0).sent_away(), 0.0);
-        assert_eq!([10, 11].map(|ticks| after(vec![400; ticks], 0, 0).is_starved()), [false, true]);
+        assert_eq!([12, 13].map(|ticks| after(vec![400; ticks], 0, 0).is_starved()), [false, true]);
     }
 
     #[test]

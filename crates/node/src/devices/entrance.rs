@@ -7,27 +7,25 @@ use std::time::{Duration, Instant};
 use tessellate_relay::{Boot, Door};
 use tessellate_wire::Time;
 
-use crate::timers::{CLOSED_WHEN_EMPTY, TURN_OVERDUE};
+use crate::timers::CLOSED_WHEN_EMPTY;
 
 /// The main thread takes no lock here, since a thread that yields to it might hold that.
 pub struct Entrance {
     began: Instant,
     closed_for: Duration,
     door: Mutex<Door>,
-    turned_at_us: AtomicU64,
     strain_us: AtomicU64,
     turned_away: AtomicU64,
 }
 
 impl Entrance {
     pub fn new(boot: Boot) -> Entrance {
-        let (door, turned_at_us, strain_us, turned_away) = Default::default();
+        let (door, strain_us, turned_away) = Default::default();
         let closed_for = CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();
-        Entrance { began: Instant::now(), closed_for, door, turned_at_us, strain_us, turned_away }
+        Entrance { began: Instant::now(), closed_for, door, strain_us, turned_away }
     }
 
-    pub fn note_turn(&self, now: Instant, strain: Duration) {
-        self.turned_at_us.store((now - self.began).as_micros() as u64, Ordering::Relaxed);
+    pub fn set_strain(&self, strain: Duration) {
         self.strain_us.store(strain.as_micros() as u64, Ordering::Relaxed);
     }
 
@@ -35,8 +33,7 @@ impl Entrance {
     pub fn knock(&self) -> Result<(), Duration> {
         let mut door = self.door.lock().expect("nothing panics under this lock");
         let now = Time(0) + self.began.elapsed();
-        let overdue = (now - Time(self.turned_at_us.load(Ordering::Relaxed))).saturating_sub(TURN_OVERDUE);
-        let strain = Duration::from_micros(self.strain_us.load(Ordering::Relaxed)).max(overdue);
+        let strain = Duration::from_micros(self.strain_us.load(Ordering::Relaxed));
         let verdict = match Time(0) + self.closed_for - now {
             Duration::ZERO => door.knock(now, strain),
             left => Err(left),

@@ -1,0 +1,144 @@
+//! One cell under a steady load, some of whose machines become slow. Every node is a gateway and an owner.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::{GroupId, RelayId, Time};
+
+const TEAMS: usize = 30;
+const STEP: Duration = Duration::from_millis(20);
+const VISIT_EVERY_STEPS: usize = 25;
+
+/// Each team is in one region. Two members edit its board, and a third opens that now and then.
+struct Town {
+    world: World,
+    teams: Vec<([Dev; 3], GroupId)>,
+    steps: usize,
+    /// The last key that each team has typed.
+    newest: Vec<String>,
+}
+
+/// Of what began in one spell, sorted.
+#[derive(Default)]
+struct Waits {
+    seen: Vec<Duration>,
+    opened: Vec<Duration>,
+}
+
+fn percentile(waits: &[Duration], nth: usize) -> Duration {
+    waits[(waits.len() - 1) * nth / 100]
+}
+
+impl Town {
+    fn new(seed: u64, share: f64) -> Town {
+        let mut world = World::new(seed);
+        // Devices take the five regions in turn.
+        let users: [Dev; 3 * TEAMS] = world.add_users();
+        let found = |nth: usize| {
+            let devices = [0, 1, 2].map(|member| users[member * TEAMS + nth]);
+            for device in devices {
+                world.prefer_relay(device, RelayId::ALL[nth % 5]);
+                world.closed_groups(device, 1);
+            }
+            let group = world.group_of(devices[0], &devices[1..]);
+            world.set(devices[0], group, "first", "1");
+            world.close(devices[2], group);
+            (devices, group)
+        };
+        let teams = (0..TEAMS).map(found).collect();
+        world.run_for(Duration::from_secs(30));
+        RelayId::ALL.into_iter().for_each(|relay| world.starve(relay, share));
+        Town { world, teams, steps: 0, newest: vec!["first".into(); TEAMS] }
+    }
+
+    /// A wait that has not ended with the spell counts for as long as it has lasted.
+    fn work_for(&mut self, seconds: u32) -> Waits {
+        let (mut waits, ends) = (Waits::default(), self.world.now() + Duration::from_secs(seconds.into()));
+        let mut awaited: Vec<(Time, Dev, GroupId, String, bool)> = Vec::new();
+        while self.world.now() < ends {
+            self.steps += 1;
+            let (team, turn, now) = (self.steps % TEAMS, self.steps / TEAMS % 2, self.world.now());
+            let (devices, group) = self.teams[team];
+            self.newest[team] = self.steps.to_string();
+            self.world.set(devices[turn], group, &self.newest[team], "1");
+            awaited.push((now, devices[1 - turn], group, self.newest[team].clone(), false));
+            if self.steps.is_multiple_of(VISIT_EVERY_STEPS) {
+                let team = self.steps / VISIT_EVERY_STEPS % TEAMS;
+                let (devices, group) = self.teams[team];
+                self.world.open(devices[2], group);
+                awaited.push((now, devices[2], group, self.newest[team].clone(), true));
+            }
+            self.world.run_for(STEP);
+            let is_over = self.world.now() >= ends;
+            awaited.retain(|(since, device, group, key, is_visit)| {
+                if !is_over && !self.world.board(*device, *group).contains_key(key) {
+                    return true;
+                }
+                let waits = if *is_visit { &mut waits.opened } else { &mut waits.seen };
+                waits.push(self.world.now() - *since);
+                if *is_visit {
+                    self.world.close(*device, *group);
+                }
+                false
+            });
+        }
+        waits.seen.sort();
+        waits.opened.sort();
+        waits
+    }
+
+    /// The seats whose nodes say that they are slow.
+    fn slow_seats(&self) -> Vec<usize> {
+        let slow = self.world.nodes().into_iter().filter(|node| self.world.status(*node).unwrap().is_slow);
+        slow.map(|node| node.relay.index()).collect()
+    }
+}
+
+/// Returns the seats that were slow after five seconds.
+fn assert_one_slow_machine_costs_only_the_detour(part: f64) -> Vec<usize> {
+    const SHARE: f64 = 0.02;
+    /// From Washington to Frankfurt and back.
+    const DETOUR: Duration = Duration::from_millis(91);
+    let mut town = Town::new(1, SHARE);
+    let calm = percentile(&town.work_for(15).seen, 99);
+    town.world.starve(relay(0), SHARE * part);
+    town.work_for(2);
+    let (first, slow_seats) = (town.work_for(3), town.slow_seats());
+    for waits in [first, town.work_for(30)] {
+        let (seen, opened) = (percentile(&waits.seen, 99), percentile(&waits.opened, 100));
+        assert!(seen <= calm + DETOUR + ms(100), "edits took {seen:?} to be seen, and {calm:?} before");
+        assert!(opened < ms(2000), "a board took {opened:?} to open");
+    }
+    slow_seats
+}
+
+#[test]
+fn a_machine_with_a_third_of_its_processor_costs_only_the_detour() {
+    assert_one_slow_machine_costs_only_the_detour(0.33);
+}
+
+#[test]
+fn so_does_one_with_a_fifth_and_it_says_that_it_is_slow() {
+    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.2), [0]);
+}
+
+#[test]
+fn and_one_with_a_tenth() {
+    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.1), [0]);
+}
+
+/// The other two cannot carry the town, so all five are overloaded meanwhile.
+#[test]
+fn a_cell_recovers_after_three_of_its_machines_were_starved_in_a_storm() {
+    const SHARE: f64 = 0.01;
+    let mut town = Town::new(1, SHARE);
+    town.work_for(15);
+    (0..3).for_each(|seat| town.world.starve(relay(seat), SHARE / 5.0));
+    town.world.devices().into_iter().for_each(|device| town.world.reset_connections(device));
+    town.work_for(35);
+    (0..3).for_each(|seat| town.world.starve(relay(seat), SHARE));
+    town.work_for(20);
+    let waits = town.work_for(10);
+    let [most, slowest] = [90, 99].map(|nth| percentile(&waits.seen, nth));
+    assert!(most < ms(1000) && slowest < ms(3000), "edits still take {most:?} and {slowest:?} to be seen");
+}
