@@ -62,11 +62,11 @@ impl Town {
             self.newest[team] = self.steps.to_string();
             self.world.set(devices[turn], group, &self.newest[team], "1");
             awaited.push((now, devices[1 - turn], group, self.newest[team].clone(), false));
-            if self.steps.is_multiple_of(VISIT_EVERY_STEPS) {
-                let team = self.steps / VISIT_EVERY_STEPS % TEAMS;
-                let (devices, group) = self.teams[team];
-                self.world.open(devices[2], group);
-                awaited.push((now, devices[2], group, self.newest[team].clone(), true));
+            let team = self.steps / VISIT_EVERY_STEPS % TEAMS;
+            let ([.., visitor], group) = self.teams[team];
+            if self.steps.is_multiple_of(VISIT_EVERY_STEPS) && awaited.iter().all(|it| it.1 != visitor) {
+                self.world.open(visitor, group);
+                awaited.push((now, visitor, group, self.newest[team].clone(), true));
             }
             self.world.run_for(STEP);
             let is_over = self.world.now() >= ends;

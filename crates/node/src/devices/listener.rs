@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use socket2::SockRef;
@@ -67,21 +67,15 @@ pub async fn serve(
     mailbox: Mailbox,
 ) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
-    while let Ok(descriptor) = descriptors.clone().acquire_owned().await {
+    while let (Ok(descriptor), Ok(turn)) =
+        (descriptors.clone().acquire_owned().await, handshakes.clone().acquire_owned().await)
+    {
         let socket = accept(&listener).await;
-        let turn = entrance.knock().and_then(|()| handshakes.clone().try_acquire_owned().or(Err(FAREWELL)));
-        let turn = match turn {
-            Ok(turn) => turn,
-            Err(retry) => {
-                tokio::spawn(tokio::time::timeout(FAREWELL, turn_away(socket, retry, descriptor)));
-                continue;
-            }
-        };
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
-        let proxies = proxies.clone();
+        let (proxies, entrance) = (proxies.clone(), entrance.clone());
         tokio::spawn(async move {
-            let outcome =
-                tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, &proxies, descriptor)).await;
+            let setting_up = set_up(socket, tls, &proxies, &entrance, descriptor);
+            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, setting_up).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
                 Ok(accepted) => mailbox.post(Input::Device(accepted)),
                 Err(error) => tracing::debug!("a device's handshake failed: {error:#}"),
@@ -101,29 +95,75 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-async fn turn_away(
-    mut socket: TcpStream,
-    retry: Duration,
-    _descriptor: OwnedSemaphorePermit,
-) -> io::Result<u64> {
+async fn turn_away(mut socket: TcpStream, retry: Duration) -> io::Result<u64> {
     socket.write_all(turning_away::answer(retry).as_bytes()).await?;
     socket.shutdown().await?;
-    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+    tokio::time::timeout(FAREWELL, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await?
 }
 
 async fn set_up(
     mut socket: TcpStream,
     tls: Option<Arc<ServerConfig>>,
     proxies: &Proxies,
+    entrance: &Entrance,
     descriptor: OwnedSemaphorePermit,
 ) -> anyhow::Result<Accepted> {
+    let caller = socket.peer_addr()?;
+    let address = proxies.admit(&mut socket, caller).await.context(caller)?;
+    // A balancer's health check sends nothing, and so spends none of the budget.
+    ensure!(socket.peek(&mut [0]).await? > 0, "{address} hung up");
+    if let Err(retry) = entrance.knock() {
+        turn_away(socket, retry).await?;
+        bail!("there is no time for {address}");
+    }
     socket.set_nodelay(true)?;
     // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10)?;
-    let caller = socket.peer_addr()?;
-    let address = proxies.admit(&mut socket, caller).await.context(caller)?;
     let tls = handshake::shake_hands(&mut socket, tls).await.context(address)?;
     tracing::debug!(%address, "a device has connected");
     Ok(Accepted { socket: socket.into_std()?, tls, descriptor })
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_relay::Boot;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_is_turned_away_reads_when_to_come_back_and_a_mute_one_does_not_count() {
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, poll) = (listener.local_addr().unwrap(), mio::Poll::new().unwrap());
+        let (mailbox, inputs) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
+        let proxies = Arc::new(Proxies { balancers: Default::default(), ingresses: Default::default() });
+        let entrance = Arc::new(Entrance::new(Boot::Current));
+        entrance.set_strain(Duration::from_secs(1));
+        let mut callers = Vec::new();
+        for _ in 0..64 {
+            drop(TcpStream::connect(address).await.unwrap());
+            let mut caller = TcpStream::connect(address).await.unwrap();
+            caller.write_all(b"\x16\x03\x01").await.unwrap();
+            callers.push(caller);
+        }
+        tokio::spawn(serve(
+            listener,
+            entrance.clone(),
+            None,
+            proxies,
+            Arc::new(Semaphore::new(128)),
+            mailbox,
+        ));
+        let mut answers = Vec::new();
+        for mut caller in callers {
+            caller.shutdown().await.unwrap();
+            let mut answer = Vec::new();
+            caller.read_to_end(&mut answer).await.unwrap();
+            answers.extend(turning_away::parse(&answer));
+        }
+        assert!(!answers.is_empty() && answers.iter().all(|retry| *retry == Duration::from_secs(1)));
+        assert_eq!(answers.len() as u64, entrance.turned_away());
+        assert!(inputs.try_recv().is_err());
+    }
 }

@@ -155,6 +155,32 @@ fn a_flood_of_live_frames_makes_no_turn_long_and_does_not_starve_repair() {
 }
 
 #[test]
+fn a_heartbeat_overtakes_what_a_late_turn_puts_off_and_that_keeps_its_order() {
+    let mut rig = rig([1; 5]);
+    let owner = rig.nodes.get_mut(&node(0, 0)).unwrap();
+    let ping =
+        PeerMessage::Ping { sent_us: 7, shards: Shards::all(), map_version: 1, batches: Default::default() };
+    let ask_date = |nonce| encode(&PeerMessage::AskDate { session: 1, nonce });
+    owner.put_off_peer_frame(node(1, 0), Lane::Control, &[ask_date(1), encode(&ping)].concat());
+    owner.handle_peer_frame(node(1, 0), Lane::Control, &ask_date(2));
+    let answers = [false, true].map(|has_time| {
+        while has_time && owner.handle_put_off_frame() {}
+        owner.end_turn();
+        let mut answers = Vec::new();
+        while let Some(output) = owner.poll_output() {
+            let Output::Peer { frame, .. } = output else { continue };
+            answers.extend(codec::messages(&frame).filter_map(|message| match message.unwrap() {
+                PeerMessage::Pong(pong) => Some(pong.sent_us),
+                PeerMessage::Date { dated, .. } => Some(dated.statement.nonce),
+                _ => None,
+            }));
+        }
+        answers
+    });
+    assert_eq!(answers, [vec![7], vec![1, 2]]);
+}
+
+#[test]
 fn writers_in_bulk_wait_for_a_fast_viewer_at_another_relay_until_it_is_dropped() {
     let mut rig = rig([1; 5]);
     let (writers, viewer) = ([1, 2].map(|user| rig.connect(node(0, 0), user)), watch(&mut rig, 1, 1));
