@@ -79,6 +79,7 @@ With one node at a fifth or a tenth, p99 is 120 to 160 from 2 s on, against 40 i
 | Count an overdue turn as strain at the door | A model tester paused an idle node for 0.5 s. Its listener woke before its main thread, and told 291 of 300 callers to stay away, most for 6 to 10 s. |
 | Spend the budget at the accept | That tester showed that a balancer's health checks, and callers that are no listed ingress, then spend it too. It is spent at the first byte. |
 | A first step as large as the wait | The same tester's two pauses in a row sent 56% of the devices away. The first step is now a sixteenth. |
+| Compare the strains of the moment | That tester ran five equal nodes on a noisy machine. Each called itself slow 15 to 22 times in two minutes, 60% of the devices were away against 20% on 0.7, and a calm p99 was 2.3 times as long. Both sides are now averaged over 3 s, which delays the first step by 1.4 s. **The figures above are from before that.** |
 | Send whole boards away | Not built. A session that waits for its subscription is in no board's audience yet, and it suffers most. |
 | Keep briefings across any flap | Not built. A node that was really silent may have missed a removal that its peers released without it. It now asks again only after more than 1.2 s plus the peer's lateness. Peers wait twice that 1.2 s, plus theirs. |
 | A socket for heartbeats | Not built. It needs a second port at every operator. |

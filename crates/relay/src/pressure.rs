@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use tessellate_wire::Time;
 
-use crate::timers::{LATE, PAUSE, SHORT_WAIT, SLOW_WAIT, STARVED_AFTER, STARVED_FOR, WIDEST_SPACING};
+use crate::timers::{
+    LATE, LONGEST_TICK, PAUSE, SHORT_WAIT, SLOW_WAIT, STARVED_AFTER, STARVED_FOR, WIDEST_SPACING,
+};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
 /// So that a long wait is soon lived down. It also fits a heartbeat.
 const MOST_STRAIN: Duration = Duration::from_millis(250);
+/// Nodes are compared over about so long. Among equals on noisy machines, two always look prompt at any one moment.
+const COMPARED_OVER: Duration = Duration::from_secs(3);
 /// Opening a board takes several round trips in any case, so a request may wait this many times as long as an edit.
 const REQUESTS_PATIENCE: u32 = 8;
 /// Of its devices, what a node sends away in a tick while live work waits [`SLOW_WAIT`]. A longer wait sends more.
@@ -29,6 +33,8 @@ pub struct Pressure {
     was_paused: bool,
     wait: Duration,
     strain: Duration,
+    /// This node's strain and the others', averaged.
+    usual: [Duration; 2],
     sent_away: f32,
     /// Since when it has been slow with no device left to send away.
     helpless_since: Option<Time>,
@@ -95,7 +101,13 @@ impl Pressure {
         self.wait = live.max(self.wait - self.wait / EASING_TICKS);
         self.strain = live.max(requests).min(MOST_STRAIN).max(self.strain - 2 * self.strain / EASING_TICKS);
 
-        let is_outdone = others.is_some_and(|others| 2 * others <= self.strain && others < SLOW_WAIT);
+        let weight = span.min(LONGEST_TICK).div_duration_f32(COMPARED_OVER);
+        for (usual, strain) in self.usual.iter_mut().zip([live.max(requests), others.unwrap_or(MOST_STRAIN)])
+        {
+            *usual = usual.mul_f32(1.0 - weight) + strain.min(MOST_STRAIN).mul_f32(weight);
+        }
+        let [own, theirs] = self.usual;
+        let is_outdone = own >= SLOW_WAIT.max(2 * theirs) && others.is_some_and(|others| others < SLOW_WAIT);
         let is_helpless = is_outdone && self.sent_away == 1.0 && live >= SLOW_WAIT && !self.is_starved();
         self.helpless_since = is_helpless.then(|| self.helpless_since.unwrap_or(now));
         self.starved_since = match self.starved_since {
@@ -105,7 +117,7 @@ impl Pressure {
         };
         let more = match live.div_duration_f32(SLOW_WAIT) {
             _ if !is_outdone => 0.0,
-            // A few at first, since this may be no more than a second hiccup.
+            // A few at first, since the wait may be about to end.
             excess @ 1.0.. => (excess * SHARE_FOR_LIVE_WORK).min(self.sent_away + SHARE_FOR_LIVE_WORK),
             _ if requests >= SLOW_WAIT => SHARE_FOR_REQUESTS,
             _ => 0.0,
@@ -150,8 +162,12 @@ mod tests {
             (1..100).filter(|ticks| after(waits(*ticks), 0, 0).wait() >= Health::LONG_WAIT).count()
         };
         assert_eq!([1, 3].map(ticks_unready), [0, 12]);
-        assert_eq!(after([0, 1_900, 0], 0, 0).sent_away(), 0.0);
-        assert_eq!(after([0, 1_900, 1_900, 0], 0, 0).sent_away(), SHARE_FOR_LIVE_WORK);
+    }
+
+    #[test]
+    fn a_stall_of_a_second_now_and_then_sends_nobody_away() {
+        let waits = |ticks| (0..ticks).map(|tick| if tick % 25 < 5 { 900 } else { 5 });
+        assert!((1..200).all(|ticks| after(waits(ticks), 0, 0).sent_away() == 0.0));
     }
 
     #[test]
@@ -168,10 +184,10 @@ mod tests {
 
     #[test]
     fn a_node_sends_away_only_as_many_as_it_must_and_is_starved_if_that_is_not_enough() {
-        let enough = after([100; 5].into_iter().chain([70; 50]), 0, 0);
-        assert_eq!((enough.sent_away(), enough.room(), enough.is_starved()), (0.25, 0, false));
-        assert_eq!(after([100; 5].into_iter().chain([10; 10]), 0, 0).sent_away(), 0.0);
-        assert_eq!([12, 13].map(|ticks| after(vec![400; ticks], 0, 0).is_starved()), [false, true]);
+        let enough = after([250; 10].into_iter().chain([70; 50]), 0, 0);
+        assert_eq!((enough.sent_away(), enough.room(), enough.is_starved()), (0.1875, 0, false));
+        assert_eq!(after([250; 10].into_iter().chain([10; 15]), 0, 0).sent_away(), 0.0);
+        assert_eq!([19, 20].map(|ticks| after(vec![400; ticks], 0, 0).is_starved()), [false, true]);
     }
 
     #[test]
