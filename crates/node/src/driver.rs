@@ -201,7 +201,7 @@ impl Driver {
         self.core.set_disk_behind(is_backlogged);
         self.core.set_disk_overflowing(is_overflowing);
         UNFLUSHED_BYTES.store(self.core.store_mut().unflushed_bytes() as u64, Ordering::Relaxed);
-        self.parts.entrance.set_strain(self.core.strain());
+        self.parts.entrance.set_rate(self.core.connections_per_s());
         let devices_since = self.parts.devices.unread_since();
         self.parts.devices.begin_reading(now);
         let arrivals = [self.read_trunks(now), devices_since];

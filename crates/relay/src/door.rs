@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use tessellate_wire::Time;
 
-/// A handshake with its greeting takes about half a millisecond, so this many keep two threads busy.
-const MOST_PER_S: f32 = 4_096.0;
-/// So that a device gets in however slow the node is.
-const LEAST_PER_S: f32 = 4.0;
-/// The rate halves with each such wait. A crowd thus gets in as fast as it can without holding edits up for much longer.
-const HALVING_WAIT: Duration = Duration::from_micros(12_500);
+/// The rate halves with each such wait.
+const HALVING_WAIT: Duration = Duration::from_millis(25);
+/// However slow a node is, it takes this many a second, and as many as it has within this many seconds. Devices come and
+/// go at about a third of that in the calm, and any that are refused only reach the node through another gateway.
+const LEAST_PER_S: usize = 4;
+const TURNOVER_S: usize = 50;
 /// What is unused is saved up for so long, and always for this many.
 const BURST: Duration = Duration::from_millis(250);
 const LEAST_BURST: f32 = 8.0;
@@ -19,6 +19,12 @@ const LEAST_BURST: f32 = 8.0;
 const LEAST_RETURNS_PER_S: f32 = 64.0;
 /// The node may have time again long before it has served all that it has turned away.
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
+
+/// Connections a second.
+pub fn rate(strain: Duration, sessions: usize) -> u32 {
+    let by_wait = Door::MOST_PER_S as f32 / strain.div_duration_f32(HALVING_WAIT).exp2();
+    (by_wait as usize).max(sessions / TURNOVER_S).max(LEAST_PER_S) as u32
+}
 
 #[derive(Default)]
 pub struct Door {
@@ -30,9 +36,12 @@ pub struct Door {
 }
 
 impl Door {
-    /// Takes a connection, or says when it should come back. `strain` is [`crate::Node::strain`].
-    pub fn knock(&mut self, now: Time, strain: Duration) -> Result<(), Duration> {
-        let per_s = (MOST_PER_S / strain.div_duration_f32(HALVING_WAIT).exp2()).max(LEAST_PER_S);
+    /// A handshake with its greeting takes about half a millisecond, so this many keep two threads busy.
+    pub const MOST_PER_S: u32 = 4_096;
+
+    /// Takes a connection, or says when it should come back. `per_s` is [`crate::Node::connections_per_s`].
+    pub fn knock(&mut self, now: Time, per_s: u32) -> Result<(), Duration> {
+        let per_s = per_s as f32;
         let burst = (per_s * BURST.as_secs_f32()).max(LEAST_BURST);
         let passed = now - std::mem::replace(&mut self.knocked_at, now);
         self.spent = (self.spent - passed.as_secs_f32() * per_s / burst).max(0.0);
@@ -57,21 +66,23 @@ mod tests {
     /// Of ten thousand a second, for ten seconds.
     fn taken_per_s(strain_ms: u64) -> usize {
         let mut door = Door::default();
-        let knocks = (0..100_000).map(|nth| door.knock(Time(100 * nth), Duration::from_millis(strain_ms)));
+        let knocks =
+            (0..100_000).map(|nth| door.knock(Time(100 * nth), rate(Duration::from_millis(strain_ms), 0)));
         knocks.filter(Result::is_ok).count() / 10
     }
 
     #[test]
     fn the_rate_falls_with_the_wait_but_never_to_nothing() {
-        assert_eq!([0, 25, 50, 100, 60_000].map(taken_per_s), [4_198, 1_049, 262, 16, 4]);
+        assert_eq!([0, 50, 100, 200, 60_000].map(taken_per_s), [4_198, 1_049, 262, 16, 4]);
+        assert_eq!(rate(Duration::from_secs(60), 13_000), 260);
     }
 
     #[test]
     fn those_who_are_turned_away_come_back_at_the_rate_that_is_taken() {
         let mut door = Door::default();
-        let retries = Vec::from_iter((0..9_216).filter_map(|_| door.knock(Time(0), Duration::ZERO).err()));
+        let retries = Vec::from_iter((0..9_216).filter_map(|_| door.knock(Time(0), 4_096).err()));
         assert_eq!(retries.len(), 8_192);
         assert_eq!([4_095, 8_191].map(|nth| retries[nth].as_secs_f32().round()), [1.0, 2.0]);
-        assert!((0..99_999).all(|_| door.knock(Time(0), Duration::ZERO) <= Err(LONGEST_RETRY)));
+        assert!((0..99_999).all(|_| door.knock(Time(0), 4_096) <= Err(LONGEST_RETRY)));
     }
 }

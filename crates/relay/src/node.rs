@@ -15,6 +15,7 @@ use crate::admissions;
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
 use crate::context::{Context, Outgoing};
+use crate::door;
 use crate::gateway::Gateway;
 use crate::intake::Intake;
 use crate::job::{self, Outcome};
@@ -393,8 +394,8 @@ impl<S: Store> Node<S> {
         let (queued, Lag { oldest, last_turn }) = (self.live.wait(now), self.lag);
         let put_off = self.put_off.wait(now);
         self.owner.shared.cx.unread_for = put_off;
-        let age = oldest.max(queued).max(put_off).max(now - self.due);
-        self.owner.vitals.pressure.note_turn(now, age, last_turn);
+        let stood = queued.max(put_off).max(now - self.due);
+        self.owner.vitals.pressure.note_turn(now, stood, stood.max(oldest) + last_turn);
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
@@ -472,8 +473,8 @@ impl<S: Store> Node<S> {
     }
 
     /// For the driver's [`crate::Door`].
-    pub fn strain(&self) -> Duration {
-        self.owner.vitals.pressure.strain()
+    pub fn connections_per_s(&self) -> u32 {
+        door::rate(self.owner.vitals.pressure.strain_at_the_door(), self.gateway.sessions.len())
     }
 
     pub fn status(&self) -> Status {

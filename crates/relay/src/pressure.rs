@@ -30,8 +30,12 @@ pub struct Pressure {
     /// The waits of the turns since the last tick, each times the seconds for which it stands.
     summed: Duration,
     last_mean: Duration,
-    was_paused: bool,
+    /// How long work stood in the node's own queues: the least of the turns since the last tick, and in the last one.
+    least_queued: Duration,
+    last_queued: Duration,
     wait: Duration,
+    /// That of requests at the last tick, as it counts.
+    requests: Duration,
     strain: Duration,
     /// This node's strain and the others', averaged.
     usual: [Duration; 2],
@@ -46,14 +50,20 @@ impl Pressure {
         Pressure { ticked_at: now, turned_at: now, ..Pressure::default() }
     }
 
-    /// That of live work. A starved node has none, but origins that it has to sign for should still send fewer batches.
+    /// What even the promptest turns of a tick have lately had to wait. Batches are spaced by it, which must not follow
+    /// every fit. A starved node has no live work, but origins that it has to sign for should still send fewer batches.
     pub fn wait(&self) -> Duration {
         self.wait.max(2 * WIDEST_SPACING * self.is_starved().into())
     }
 
-    /// The same with requests' waits, and forgotten sooner. New connections are taken by it.
-    pub fn strain(&self) -> Duration {
-        self.strain.max(SLOW_WAIT * (self.sent_away > 0.0).into())
+    /// The wait that devices have met over the last seconds.
+    pub fn usual_strain(&self) -> Duration {
+        self.usual[0]
+    }
+
+    /// New connections are taken by this.
+    pub fn strain_at_the_door(&self) -> Duration {
+        self.usual[0].max(self.requests)
     }
 
     /// Of [`tessellate_wire::peer::Health`].
@@ -72,14 +82,14 @@ impl Pressure {
     }
 
     pub fn was_paused(&self) -> bool {
-        self.was_paused
+        self.last_queued > PAUSE
     }
 
-    /// The oldest live work had waited for `age` when this turn began, and its answer leaves after `length`.
-    pub fn note_turn(&mut self, now: Time, age: Duration, length: Duration) {
+    /// The oldest live work has stood in a queue for `queued`. From its arrival to its answer it waits for `met`.
+    pub fn note_turn(&mut self, now: Time, queued: Duration, met: Duration) {
         let span = now - std::mem::replace(&mut self.turned_at, now);
-        self.summed += (age + length).min(PAUSE).mul_f64(span.as_secs_f64());
-        self.was_paused = age > PAUSE;
+        self.summed += met.min(PAUSE).mul_f64(span.as_secs_f64());
+        (self.least_queued, self.last_queued) = (self.least_queued.min(queued), queued);
     }
 
     /// If it was slow already, it has shown that it cannot even keep its copy live.
@@ -97,8 +107,11 @@ impl Pressure {
         let mean = std::mem::take(&mut self.summed).div_f64(span.as_secs_f64().max(1e-6));
         // One hiccup, however long, falls into one tick.
         let live = mean.min(std::mem::replace(&mut self.last_mean, mean));
-        let requests = if self.was_paused { Duration::ZERO } else { requests_wait / REQUESTS_PATIENCE };
-        self.wait = live.max(self.wait - self.wait / EASING_TICKS);
+        self.requests = if self.was_paused() { Duration::ZERO } else { requests_wait / REQUESTS_PATIENCE };
+        // At a prompt node they are a crowd that will pass, and every device that moved would add to one elsewhere.
+        let requests = if live >= SHORT_WAIT { self.requests } else { Duration::ZERO };
+        let standing = std::mem::replace(&mut self.least_queued, self.last_queued);
+        self.wait = standing.min(PAUSE).max(self.wait - self.wait / EASING_TICKS);
         self.strain = live.max(requests).min(MOST_STRAIN).max(self.strain - 2 * self.strain / EASING_TICKS);
 
         let weight = span.min(LONGEST_TICK).div_duration_f32(COMPARED_OVER);
@@ -145,7 +158,8 @@ mod tests {
     fn after(waits_ms: impl IntoIterator<Item = u64>, requests_ms: u64, others_ms: u64) -> Pressure {
         let mut pressure = Pressure::new(Time(0));
         for (tick, wait_ms) in (1..).zip(waits_ms) {
-            pressure.note_turn(Time(0) + TICK * tick, Duration::from_millis(wait_ms), Duration::ZERO);
+            let wait = Duration::from_millis(wait_ms);
+            pressure.note_turn(Time(0) + TICK * tick, wait, wait);
             pressure.tick(
                 Time(0) + TICK * tick,
                 Duration::from_millis(requests_ms),
@@ -176,10 +190,10 @@ mod tests {
         for tick in [0, 200_000] {
             (1..=50)
                 .for_each(|ms| pressure.note_turn(Time(tick + 1000 * ms), Duration::ZERO, Duration::ZERO));
-            pressure.note_turn(Time(tick + 200_000), Duration::from_millis(150), Duration::ZERO);
+            pressure.note_turn(Time(tick + 200_000), Duration::from_millis(150), Duration::from_millis(150));
             pressure.tick(Time(tick + 200_000), Duration::ZERO, None);
         }
-        assert_eq!(pressure.wait().as_millis(), 112);
+        assert_eq!((u8::MAX - pressure.room(), pressure.wait()), (112, Duration::ZERO));
     }
 
     #[test]
@@ -191,8 +205,9 @@ mod tests {
     }
 
     #[test]
-    fn requests_that_wait_send_devices_away_but_starve_nobody() {
-        let pressure = after([5; 100], 1_000, 0);
+    fn requests_that_wait_send_devices_away_only_from_a_late_node_and_starve_none() {
+        assert_eq!(after([5; 100], 1_000, 0).sent_away(), 0.0);
+        let pressure = after([60; 100], 1_000, 0);
         assert_eq!((pressure.sent_away(), pressure.is_starved()), (1.0, false));
     }
 

@@ -139,7 +139,7 @@ mod tests {
         let (mailbox, inputs) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
         let proxies = Arc::new(Proxies { balancers: Default::default(), ingresses: Default::default() });
         let entrance = Arc::new(Entrance::new(Boot::Current));
-        entrance.set_strain(Duration::from_secs(1));
+        entrance.set_rate(4);
         let mut callers = Vec::new();
         for _ in 0..64 {
             drop(TcpStream::connect(address).await.unwrap());

@@ -524,7 +524,7 @@ impl<S: Store> Owner<S> {
             has_records_in_reach: Some(self.has_records_in_reach()),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
-            wait: self.vitals.pressure.wait(),
+            wait: self.vitals.pressure.usual_strain(),
             is_slow: self.vitals.pressure.sent_away() > 0.0,
             kept_shards: self.kept_shards(),
             shards_to_move: self.shared.cx.federation.operator(self.shared.cx.id.relay).plan.shards().len(),

@@ -187,7 +187,8 @@ impl World {
 
     fn knock(&mut self, node: NodeId) -> Result<(), Duration> {
         let (now, machine) = (self.now, self.machine(node));
-        let verdict = machine.door.knock(now, machine.core.as_ref().expect("it is running").strain());
+        let verdict =
+            machine.door.knock(now, machine.core.as_ref().expect("it is running").connections_per_s());
         machine.processor.charge(if verdict.is_ok() { HANDSHAKE_NS } else { TURNING_AWAY_NS });
         verdict
     }
