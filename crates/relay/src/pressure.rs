@@ -92,10 +92,10 @@ impl Pressure {
         (self.least_queued, self.last_queued) = (self.least_queued.min(queued), queued);
     }
 
-    /// If it was slow already, it has shown that it cannot even keep its copy live.
+    /// If it was far later than the others already, it has shown that it cannot even keep its copy live.
     pub fn note_dropped_batch(&mut self, now: Time) {
         self.wait = self.wait.max(LATE);
-        if self.sent_away > 0.0 {
+        if self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
             (self.sent_away, self.starved_since) = (1.0, self.starved_since.or(Some(now)));
         }
     }
