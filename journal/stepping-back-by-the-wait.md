@@ -15,16 +15,27 @@ Two scripts show both on one machine, with 15 nodes that cgroups hold to 5 to 12
 
 | Rule | Where | It replaces |
 |---|---|---|
-| The wait is the mean over time of a packet's age plus a turn's length, and the lesser of two ticks. | `pressure.rs` | The least wait of a tick's turns |
-| Strain is that, or an eighth of the wait in the lobby and the waiting room. | | Nothing |
-| A node with twice the strain of two ready relays sends a growing share of its devices away. | | `share.rs`, and a ratio of 2.5 between shares |
+| Strain is the mean over time of a packet's age plus a turn's length, and the lesser of two ticks. From 50 ms on, an eighth of the wait in the lobby and the waiting room counts too. | `pressure.rs` | The share of a processor |
+| A node with twice the strain of two ready relays, over 3 s, sends a growing share of its devices away. | | `share.rs`, and a ratio of 2.5 between shares |
 | It is starved only if that was not enough. | | The same |
-| Handshakes have a rate that halves with each 12.5 ms of strain. | `door.rs` | One in four, if starved |
+| Handshakes have a rate that halves with each 25 ms of strain, down to a fiftieth of the sessions. | `door.rs` | One in four, if starved |
 | After 60 ms of a turn only heartbeats are handled, and the socket is still emptied. | `Node::put_off_peer_frame` | Leaving the rest in the socket |
 | A peer's known lateness is added to the silence that it is allowed, also for briefings. | `Peer::patience` | |
 | Origins space their batches by the two promptest peers. | `Peers::shared_wait` | The two slowest |
 
-Two waits are kept apart on purpose. Batches are spaced by the wait of live work, by up to 500 ms. With requests' waits in that figure, every storm would have delayed every edit.
+## The first version was worse than 0.7 at scale
+
+At an eighth of the peak, the first version that was merged had a seen p99 of 975 ms in the calm against 109, and 9.2 s at a kill against 0.5. Other changes were in that run too, and it was void.
+All 20 nodes called themselves slow, 3 to 35 times each. We took back four things on the evidence of their logs, all at once, so none has a figure of its own.
+
+| The first version | What showed | Now |
+|---|---|---|
+| The new figure also spaced batches, stopped forwards, and made gateways change owner. | Fits of 100 to 400 ms were common. One of 150 ms puts batches 376 ms apart, and takes seconds to ease. 62% of the calm tail waited at the author's node. | Those go by the least wait of a tick's turns, as in 0.7. |
+| Strains of the moment were compared. | See the table of what lost. | They are averaged over 3 s. |
+| Requests that waited sent devices away by themselves. | About half of a sample of the warnings had a live wait under 45 ms. Each move adds requests elsewhere. | They count from a live wait of 50 ms. |
+| The door halved with each 12.5 ms, down to 4 a second. | Inferred: a node has about 90 new connections a second in the calm, and one fit or a wait of 0.6 s in the lobby allowed fewer. | 25 ms, and 260 a second at 13,000 sessions. The collapse had 1,567. |
+
+**Unless they say otherwise, the figures below are of that first version.**
 
 ## On the real programs
 
@@ -79,7 +90,7 @@ With one node at a fifth or a tenth, p99 is 120 to 160 from 2 s on, against 40 i
 | Count an overdue turn as strain at the door | A model tester paused an idle node for 0.5 s. Its listener woke before its main thread, and told 291 of 300 callers to stay away, most for 6 to 10 s. |
 | Spend the budget at the accept | That tester showed that a balancer's health checks, and callers that are no listed ingress, then spend it too. It is spent at the first byte. |
 | A first step as large as the wait | The same tester's two pauses in a row sent 56% of the devices away. The first step is now a sixteenth. |
-| Compare the strains of the moment | That tester ran five equal nodes on a noisy machine. Each called itself slow 15 to 22 times in two minutes, 60% of the devices were away against 20% on 0.7, and a calm p99 was 2.3 times as long. Both sides are now averaged over 3 s, which delays the first step by 1.4 s. **The figures above are from before that.** |
+| Compare the strains of the moment | That tester ran five equal nodes on a noisy machine. Each called itself slow 15 to 22 times in two minutes, 60% of the devices were away against 20% on 0.7, and a calm p99 was 2.3 times as long. Both sides are now averaged over 3 s, which delays the first step by 1.4 s. |
 | Send whole boards away | Not built. A session that waits for its subscription is in no board's audience yet, and it suffers most. |
 | Keep briefings across any flap | Not built. A node that was really silent may have missed a removal that its peers released without it. It now asks again only after more than 1.2 s plus the peer's lateness. Peers wait twice that 1.2 s, plus theirs. |
 | A socket for heartbeats | Not built. It needs a second port at every operator. |
