@@ -23,7 +23,18 @@
 
 **Tests.** `crates/sim/tests/edits/own_removals.rs`.
 
-## Open
+## The wait outlasted a cell's majority
 
 A model tester stopped one cell's nodes at three relays. A revocation whose directory lay there then held up every edit in a healthy cell, which release 0.7 saves. The link knows only the reach of its gateway's cell, but a removal needs the group's, and a revocation the directory's too.
-The exact fix is to learn the reach of those shards. A limit of about 10 s online on each wait would be quicker to build, and would let the leak back whenever a removal takes longer. Neither is built, and there is no test yet.
+
+Once work has waited 2 s, the device now asks for witnesses in those cells, every 2 s until the removal ends. Three calls without a majority, through two relays, let the work go. A majority's answer brings the wait back. An ordinary removal has ended before the first call.
+
+| Not chosen | Why |
+|---|---|
+| A limit of 10 s on each wait | The leak would be back whenever a removal takes longer. |
+| The pong's set of busy relays | It does not say which cell a silent node is in, and an overload looks the same. |
+| The owner's word that others are down (`Unasked`) | One relay could lie. An owner that is down itself says nothing. |
+
+The same mistake ran the other way: a gateway whose own cell was cut off let work go in a healthy cell. That now takes an unanswered call too.
+
+**Limits.** The first edit waits about 10 s. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.

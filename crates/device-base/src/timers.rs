@@ -57,3 +57,5 @@ pub const HEAD_START: Duration = Duration::from_secs(3);
 pub const DATED_WITHIN: Duration = Duration::from_secs(10);
 /// One of the only three relays in reach is still catching up: edits stop waiting for the device's own removal.
 pub const BARE_MAJORITY_READY_WITHIN: Duration = Duration::from_secs(8);
+/// Work still waits for the device's own removal: it asks whether the cells that this needs have a majority.
+pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);

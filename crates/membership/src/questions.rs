@@ -159,7 +159,13 @@ impl Membership {
     /// Whether the device has asked for a removal or a revocation that may yet take the group's newest key from someone.
     pub fn is_shutting_out(&self, group: GroupId) -> bool {
         self.unsent.values().any(|unsent| !unsent.is_lookup_refused)
-            || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity()))
+            || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), true))
+    }
+
+    /// Whether that is so only for revocations, which need the user's directory too.
+    pub fn is_only_revoking(&self, group: GroupId) -> bool {
+        self.is_shutting_out(group)
+            && !self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), false))
     }
 
     /// Whether the device's relay has named a newer epoch in this session.

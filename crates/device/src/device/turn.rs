@@ -84,7 +84,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.renewal.ask_at,
             check_at,
             release_at,
-            context.own_removals.deadline(),
+            context.own_removals.deadline(context.link.relay().is_some()),
         ];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {

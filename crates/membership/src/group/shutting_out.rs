@@ -6,11 +6,11 @@ use super::{Goal, Group};
 
 impl Group {
     /// Edits wait for such a wish. So it leaves out any that waits for edits in turn, or for another member.
-    pub fn is_shutting_out(&self, own: &Identity) -> bool {
+    pub fn is_shutting_out(&self, own: &Identity, with_revocations: bool) -> bool {
         let (mut follows_own_end, mut follows_new_link) = (false, false);
         self.wishes.values().any(|wish| match &wish.goal {
             Goal::Act(Action::Revoke(revocation)) => {
-                !revocation.is_of_code() && !revocation.disowns(&own.credential)
+                with_revocations && !revocation.is_of_code() && !revocation.disowns(&own.credential)
             }
             goal if goal.ends_writing(own.user()) => {
                 follows_own_end |= wish.intent.is_none() || self.is_leave_lodged;

@@ -155,6 +155,7 @@ impl Checks {
         }
         self.dials.see(packet);
         self.removals.see(packet, &self.epochs, self.liars);
+        self.removers.see(packet);
         self.trims.see(packet, self.liars);
         self.see_forgery(packet);
     }

@@ -1,10 +1,13 @@
-//! A device that has asked for a removal sends no edit under the old key while five relays are in reach.
+//! A device that has asked for a removal sends no edit under the old key while five relays are in reach, unless it
+//! is told that most of the group's owners are down.
 
 use tessellate_device::Connectivity;
 use tessellate_device::membership::{Asked, Change, ChangeId, Role};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{GroupId, Map};
 
-use crate::{Dev, SimDevice};
+use crate::{Dev, Message, Packet, Place, SimDevice};
 
 #[derive(Default)]
 pub struct Removers {
@@ -25,6 +28,15 @@ impl Removers {
         });
         if !follows_own_end && is_waiting_removal(core, change) {
             self.asked.extend(membership.group(group).map(|info| ((device, group), (change, info.epoch))));
+        }
+    }
+
+    pub fn see(&mut self, packet: &Packet) {
+        if let (Message::ToDevice(ToDevice::Unasked { topic, relays, .. }), Place::Device(device)) =
+            (&packet.message, packet.to)
+            && let Some(group) = topic.group().filter(|_| relays.len() >= MAJORITY)
+        {
+            self.asked.remove(&(device, group));
         }
     }
 

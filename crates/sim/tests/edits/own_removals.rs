@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, World, ms, nth_board, relay};
-use tessellate_wire::GroupId;
+use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::Request;
 use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{GroupId, NodeId};
 
+use crate::cells::{owner, two_cells};
 use crate::{await_key, count_events, cut_from_peers, move_to, request_from, team};
 
 /// What the device sends from now on under a key that the group's present members have.
@@ -143,6 +144,69 @@ fn they_go_on_beside_three_relays_of_which_one_cannot_vote() {
     let edit = world.set(ann, group, "key", "1");
     assert!(world.run_within(Duration::from_secs(10), |world| world.is_saved(edit)), "edits have stopped");
     assert_eq!(world.outcome(ann, change), None);
+}
+
+/// Ann, Bob, Ann's phone, and their open boards in the cell of her directory and in the other.
+fn in_two_cells(seed: u64) -> (World, [Dev; 3], [GroupId; 2]) {
+    let (mut world, [ann, bob], mut groups) = two_cells(Setup { owners: [2; 5], ..Setup::new(seed) });
+    let phone = world.link_device(ann);
+    for group in groups {
+        world.run_until("it has joined", |world| world.is_member(phone, group));
+        [ann, bob, phone].into_iter().for_each(|device| world.open(device, group));
+    }
+    world.run_for(Duration::from_secs(10));
+    let directory = world.federation().owner(relay(0), tessellate_wire::Topic::Keys(world.user(ann)).shard());
+    groups.sort_by_key(|group| owner(&world, 0, *group) != directory);
+    (world, [ann, bob, phone], groups)
+}
+
+/// Which three owners stop depends on the seed.
+fn take_majority(world: &mut World, group: GroupId, seed: u64) -> [NodeId; 3] {
+    let nodes = [0, 1, 2].map(|nth| owner(world, (nth + seed as usize) % 5, group));
+    nodes.into_iter().for_each(|node| world.kill(node));
+    world.run_for(Duration::from_secs(5));
+    nodes
+}
+
+#[test]
+fn edits_go_on_while_a_cell_that_the_removal_needs_has_no_majority() {
+    for seed in 0..5 {
+        for (revokes, short, edited) in [(true, 0, 1), (true, 1, 1), (false, 0, 0), (false, 1, 1)] {
+            let (mut world, [ann, bob, phone], groups) = in_two_cells(seed);
+            let (stopped, group) = (take_majority(&mut world, groups[short], seed), groups[edited]);
+            let change =
+                if revokes { revoke(&mut world, ann, phone) } else { remove(&mut world, ann, group, bob) };
+            // Only the first waits until that is known.
+            for limit in [15, 3] {
+                let edit = world.set(ann, group, "key", &limit.to_string());
+                assert!(
+                    world.run_within(Duration::from_secs(limit), |world| world.is_saved(edit)),
+                    "edits have stopped for {limit} s: {:?}",
+                    (seed, revokes, short, edited)
+                );
+                world.run_for(Duration::from_secs(20));
+            }
+            stopped.into_iter().for_each(|node| world.start(node));
+            world.await_outcome(ann, change).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_removed_user_gets_nothing_while_only_another_cell_has_no_majority() {
+    for seed in 0..5 {
+        for short in [0, 1] {
+            let (mut world, [ann, bob, _], groups) = in_two_cells(seed);
+            take_majority(&mut world, groups[short], seed);
+            let group = groups[1 - short];
+            let readable = count_readable(&mut world, ann, group);
+            let change = remove(&mut world, ann, group, bob);
+            let edit = world.set(ann, group, "secret", "1");
+            world.await_outcome(ann, change).unwrap();
+            world.run_until("it is saved", |world| world.is_saved(edit));
+            assert_eq!(readable.get(), 0, "seed {seed}, cell {short}");
+        }
+    }
 }
 
 #[test]
