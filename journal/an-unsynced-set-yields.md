@@ -1,4 +1,6 @@
-# An unsynced `board set` yields
+# Should an unsynced `board set` yield?
+
+**No, not by its Yjs client.** We built that and took it back before any release, so the rule of 0.7 stands. The attempt is in [a patch](an-unsynced-set-yields.patch), and [the last section](#why-it-was-taken-back) says why it lost. The sections before that describe the attempt.
 
 **The problem.** Release 0.7 let an offline `board set` [beat every value that it had not read](bugs/offline-set-loses-to-an-older-value.md), by a Yjs client that began with the date. So an offline `set` and `unset` deleted another member's later saved value in 10 keys of 10, and a fast clock outranked later edits.
 Dated clients, contests, postponed edits and their markers took 553 lines in four files of the core and the SDK, and more in the outbox. Only the command line used them.
@@ -36,4 +38,21 @@ A command that is still running when two relays save its edit reads them, and re
 
 **What earlier releases left.** Their postponed edits are still made once, on the synced board, over whatever it holds. That code is in the command line now, and the core only stores and counts the rows.
 
-**Tests.** `crates/tessellate/tests/end_to_end/unsent_edits.rs`.
+## Why it was taken back
+
+| | The rule of 0.7 | Yielding |
+|---|---|---|
+| An unread value | Is replaced by the edit that arrives later, and deleted if an offline `unset` follows | Stays |
+| An unread value that was deleted | The edit counts | The edit vanishes in silence. For a newcomer, that is every key that was ever unset. |
+| A postponed edit of 0.7, and a later offline one | The later counts | Both can vanish |
+| Two unsynced edits of different keys | Both count | One is lost in two million pairs, although it was saved |
+| Scripts that were written for 0.7 | Work | Must change |
+
+Both rules lose something. The old one does so only where its user has named that key to be replaced or deleted. The new one lost edits that nothing had replaced.
+
+A row that the next sync checks could repeat or report a vanished edit. But nothing mends the shared clients: to yield, a client must lie below every app's, and those begin at 2^22.
+Our wrong guess was that rank could stand in for a comparison. Yjs ranks a deleted value like a live one.
+
+**What to try next.** Keep an offline edit outside the document, with the id of the value that it saw. Once any relay has been read, make it under an ordinary client if the key has that value or none. Otherwise keep it as refused, which reports it. An offline `unset` then only cancels its own `set`. That needs postponed edits to go out beside one relay, and markers for backups.
+
+`an_offline_edit_fills_a_key_whose_unread_value_was_deleted` guards against this attempt's first fault.

@@ -47,5 +47,3 @@ Offline, a device cannot tell a mended clock or a jump from the passing of time.
 | Date every `set`, so that the later value outranks the deleted one | Built: `outranking_client` no longer asks whether the board is synced. The unset's test then passes, and the clock's two still fail. But `yrs` took 0.4 s to apply 1,000 dated values of one key, 3 s for 3,000 and 56 s for 10,000, on a busy machine. A script that keeps setting one key would make its board unreadable, and an app's value would still be deleted. We left it out. |
 
 A design that we did not build would date every `set` and have it follow the last value that its device has synced. Yjs would then walk only the unread ones.
-
-Release 0.8 dropped dated clients, and [lets such an edit yield](../an-unsynced-set-yields.md).

@@ -36,15 +36,18 @@ pub use device::attachments::Piece;
 pub use device::diagnosis::Finding;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::ledger::WorkSoFar;
-#[doc(hidden)]
-pub use device::postponed::{KeyEdit, Postponed, Seen};
+#[cfg(feature = "yrs")]
+pub use device::postponed::{KeyEdit, Postponed};
 pub use device::spaces::{BoardInfo, subdocument_board};
 pub use device::versions::{Version, VersionError};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 #[doc(hidden)]
 pub use document::fold as fold_updates;
-pub use document::{Added, BadUpdate, BoardState, Document, LOW_CLIENTS, Showing, VersionId, merge_updates};
+pub use document::{
+    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Outranking, Showing, VersionId,
+    merge_updates,
+};
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;
 pub use event::{BoardStatus, EditId, EditState, Edits, Event};

@@ -67,6 +67,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     }
 
     /// `None` if they are damaged.
+    #[cfg(feature = "yrs")]
     #[doc(hidden)]
     pub fn postponed(&self, board: BoardId) -> Result<Option<Vec<crate::Postponed>>, StoreError> {
         let key = Table::Postponed.of_board(board);

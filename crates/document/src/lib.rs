@@ -7,6 +7,7 @@
 pub mod blob_name;
 mod block;
 mod catalogue;
+mod contest;
 mod copies;
 mod gate;
 mod ids;
@@ -39,11 +40,9 @@ use bytes::Bytes;
 
 pub use catalogue::VersionId;
 pub use catalogue::{Catalogue, Entry, Holding};
-pub use ids::{Id, Ids};
+pub use contest::{Contest, KeyOutcome, MapKey, Outranking};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
-#[doc(hidden)]
-pub use restore::LOW_CLIENTS;
 pub use state::BoardState;
 pub use titles::{Title, TitleWriter};
 

@@ -106,6 +106,19 @@ impl<'a> Union<'a> {
         wanted.map(|(block, _)| block.ids).collect()
     }
 
+    /// All the values that a key has had, and the last of them.
+    pub fn values_under(&self, parent: Parent, key: &str) -> Option<(IdSet, Id)> {
+        let layout = Layout::of(self);
+        let placed = || self.blocks.iter().zip(&layout.homes);
+        let chain = placed().find_map(|(block, home)| match home {
+            Home::In(chain) if block.anchor == (Anchor::Inside { parent, key: Some(key) }) => Some(*chain),
+            _ => None,
+        })?;
+        let ids =
+            placed().filter(|(_, home)| **home == Home::In(chain)).map(|(block, _)| block.ids).collect();
+        Some((ids, self.blocks[layout.winner(&layout.chains[chain])?].ids.last()))
+    }
+
     /// Also deletes the values that are overwritten.
     fn lay_out(&mut self) -> (Layout, Vec<Fate>) {
         let layout = Layout::of(self);

@@ -16,7 +16,6 @@ mod board;
 mod boards;
 mod changes;
 mod client;
-mod command_line;
 mod driver;
 mod error;
 mod event;
@@ -24,6 +23,7 @@ mod group;
 mod link;
 mod options;
 mod outside_edits;
+mod postponed;
 mod shared;
 mod storage;
 mod tcp;
@@ -50,7 +50,7 @@ pub use tessellate_device::{
     VersionError, VersionId, check_import,
 };
 #[doc(hidden)]
-pub use tessellate_device::{KeyEdit, LOW_CLIENTS, Postponed, Seen};
+pub use tessellate_device::{Contest, KeyEdit, KeyOutcome, MapKey, Postponed};
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{
     BlobId, BoardId, BoardKey, DeviceId, Federation, GroupId, NodeId, RelayId, UserId,

@@ -193,14 +193,6 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// The updates that an open board has read and not merged. `None` while one of them is being downloaded.
-    pub fn undecided_updates(&mut self, id: BoardId) -> Option<Vec<Vec<u8>>> {
-        let Some(board) = self.boards.get(&id).filter(|board| !board.is_synced()) else {
-            return Some(Vec::new());
-        };
-        Some(board.undecided_updates(&mut self.core)?.into_iter().map(Vec::from).collect())
-    }
-
     /// Whether an open board may have some of `update` only from another's unsaved edit.
     pub fn has_unheld(&self, id: BoardId, update: &[u8]) -> bool {
         self.boards.get(&id).is_some_and(|board| board.has_unheld(update))

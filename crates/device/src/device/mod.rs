@@ -5,6 +5,7 @@ mod backstage;
 mod belonging;
 mod boards;
 mod clearing;
+mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod embargoes;
 mod false_alarms;
@@ -12,6 +13,7 @@ pub(crate) mod import;
 mod inbound;
 pub(crate) mod ledger;
 mod lost_attachments;
+#[cfg(feature = "yrs")]
 pub(crate) mod postponed;
 mod recovering;
 mod refused;

@@ -9,7 +9,7 @@ use tessellate_wire::{BoardId, StreamId, Topic};
 use super::Device;
 use crate::context::Standing;
 use crate::membership::Status;
-use crate::outbox::RefusedEdit;
+use crate::outbox::{RefusedEdit, Request};
 use crate::rows::Table;
 use crate::{Connectivity, Document, EditId, Edits, Error, Store, board};
 
@@ -49,15 +49,49 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
+        self.set_update_aside(id, update, false, None);
+    }
+
+    /// Follows the edits so far with a marker. A copy of the device that knows its name can
+    /// [ask for it](Device::ask_for_markers) even after its removal, and so learn that those edits were made.
+    pub fn mark_edits(&mut self, id: BoardId, marker: StreamId) -> Result<(), Error> {
+        if !self.takes_edits(id) {
+            self.check_writable(id)?;
+        }
+        let edits = self.outbox.push_marker(&mut self.core, id, marker);
+        if let Some(board) = self.boards.get_mut(&id) {
+            board.note_own(&mut self.core, &edits, Bytes::new(), None, true);
+        }
+        Ok(())
+    }
+
+    /// For a device that may not write.
+    pub fn ask_for_markers(&mut self, id: BoardId, markers: &[StreamId]) {
+        let from = markers.iter().map(|marker| (*marker, 0)).collect();
+        self.outbox.ask_fenced(&mut self.core.context, id, from, false);
+    }
+
+    /// Those of them that count, once the relay has answered.
+    pub fn found_markers(&mut self, id: BoardId, markers: &[StreamId]) -> Option<Vec<StreamId>> {
+        self.outbox.counted_markers(&mut self.core, id, markers)
+    }
+
+    pub(super) fn set_update_aside(
+        &mut self,
+        id: BoardId,
+        update: Vec<u8>,
+        may_be_saved: bool,
+        request: Option<Request>,
+    ) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
         let refused = RefusedEdit {
             edits,
             update: update.into(),
             release: None,
-            may_be_saved: false,
+            may_be_saved,
             first_record: None,
-            request: None,
+            request,
         };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
@@ -71,8 +105,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.refuse_if_uninvited(id);
         // Only a device that may write could still make them.
-        if self.core.standing(id.group) == Standing::Out && self.postponed_counts.contains_key(&id) {
-            self.set_postponed(id, &[]);
+        if self.core.standing(id.group) == Standing::Out && self.postponed_counts.remove(&id).is_some() {
+            self.core.context.rows.delete(Table::Postponed.of_board(id));
+            self.review_ledger(id);
         }
         let can_read = matches!(self.core.standing(id.group), Standing::Writer | Standing::Reader);
         let rows = &mut self.core.context.rows;
@@ -141,8 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// Keeps its work from going out even if the device gets in after all.
-    pub fn refuse_if_uninvited(&mut self, id: BoardId) {
+    pub(super) fn refuse_if_uninvited(&mut self, id: BoardId) {
         if self.is_uninvited(id) {
             let topics: Vec<Topic> = self.outbox.topics_of(id).collect();
             topics.into_iter().for_each(|topic| self.outbox.give_up_writing(&mut self.core, topic, id));

@@ -193,6 +193,11 @@ impl Entry {
         matches!(&self.cargo, Cargo::Record(record) if Header::of(record).is_some_and(|it| it.kind == Kind::Chunk))
     }
 
+    /// Nothing builds on an empty edit, and a marker has no other in its stream.
+    pub fn is_marker(&self) -> bool {
+        matches!(&self.cargo, Cargo::Edits { edits, update, blob: None } if update.is_empty() && edits.first.sequence == 0)
+    }
+
     pub fn is_delivered(&self) -> bool {
         self.parcel.as_ref().is_some_and(|parcel| parcel.is_delivered)
     }

@@ -4,16 +4,17 @@
 //! a device that has been away has the answer before the news of its loss, and calls no such edit refused. One that
 //! gets the news live refuses its edits at once, since apps must keep them, and takes that back on the answer.
 
+use bytes::Bytes;
 use tessellate_wire::fenced::Fenced;
 use tessellate_wire::record::Kind;
 use tessellate_wire::tally::{Key, key_of};
-use tessellate_wire::{BoardId, Map, Shards, StreamId, Time, Topic};
+use tessellate_wire::{BoardId, Map, Set, Shards, StreamId, Time, Topic};
 
 use super::entry::Entry;
 use super::fenced_pages::Pages;
 use super::quota::carrier_of;
 use super::timers::{ASK_FENCED_AFTER, FENCED_PAGE_WITHIN};
-use super::{Outbox, RefusedEdit};
+use super::{Cargo, Outbox, RefusedEdit};
 use crate::agenda::doubled;
 use crate::board::stored_kept;
 use crate::context::{Context, Core, Standing};
@@ -101,7 +102,7 @@ impl Outbox {
         self.boards_with_refused_work().for_each(|board| context.agenda.touch(Topic::Board(board)));
     }
 
-    fn ask_fenced<S: Store>(
+    pub fn ask_fenced<S: Store>(
         &mut self,
         context: &mut Context<S>,
         board: BoardId,
@@ -148,7 +149,33 @@ impl Outbox {
                 counted.is_tallied(edit.edits)
                     || (counted.has_premises && edit.numbers().is_some_and(|it| counted.has(it)))
             });
+            let found = self.counted_markers(core, board, &markers_in_doubt(&core.context, board));
+            self.take_back_requests(&mut core.context.rows, board, &found.unwrap_or_default());
         }
+    }
+
+    /// A marker leaves only once the edits before it are saved, so its signature is proof enough. `None` until the relay has answered.
+    pub fn counted_markers<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        board: BoardId,
+        markers: &[StreamId],
+    ) -> Option<Vec<StreamId>> {
+        let answer = self.inquiries.get(&board).filter(|it| !it.awaits_page())?.answer()?;
+        let (counted, records) =
+            (self.counted(core, board)?, answer.records.iter().filter_map(parse_authored));
+        let sent: Set<StreamId> = records.map(|record| record.header.stream).collect();
+        let is_found = |stream: &StreamId| sent.contains(stream) || counted.is_tallied(marker(core, *stream));
+        Some(markers.iter().copied().filter(is_found).collect())
+    }
+
+    /// An empty edit in a stream of its own, which leaves once the edits before it are saved.
+    pub fn push_marker<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, stream: StreamId) -> Edits {
+        let edits = marker(core, stream);
+        let cargo = Cargo::Edits { edits, update: Bytes::new(), blob: None };
+        self.push(&mut core.context, Topic::Board(board), cargo);
+        self.end_stream(board);
+        edits
     }
 
     pub(super) fn ask_about_refused<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
@@ -166,8 +193,9 @@ impl Outbox {
         } else if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
             (inquiry.ask_at, inquiry.times_asked) = (None, inquiry.times_asked + 1);
             let refused = RefusedEdit::all(&context.rows, board).into_iter();
-            let from =
+            let mut from =
                 starts(refused.filter(|edit| edit.may_be_saved).map(|it| it.numbers().unwrap_or(it.edits)));
+            from.extend(markers_in_doubt(context, board).into_iter().map(|marker| (marker, 0)));
             self.ask_fenced(context, board, from, true);
             context.agenda.touch(Topic::Board(board));
         }
@@ -226,6 +254,15 @@ impl Outbox {
                 .is_some_and(|premises| premises.iter().all(|record| epochs.precedes(record, u64::MAX)));
         Some(Counted { fenced, tallied: counts.into_iter().collect(), has_premises })
     }
+}
+
+fn markers_in_doubt<S: Store>(context: &Context<S>, board: BoardId) -> Vec<StreamId> {
+    let in_doubt = RefusedEdit::all(&context.rows, board).into_iter().filter(|edit| edit.may_be_saved);
+    in_doubt.filter_map(|edit| Some(edit.request?.marker)).collect()
+}
+
+fn marker<S>(core: &Core<S>, stream: StreamId) -> Edits {
+    Edits { first: EditId { author: core.id, stream, sequence: 0 }, count: 1 }
 }
 
 fn starts(edits: impl Iterator<Item = Edits>) -> Vec<(StreamId, u64)> {

@@ -44,8 +44,8 @@ use self::fenced::Inquiry;
 pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
 use self::second_opinion::{Hold, Opinion};
-pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
+pub(crate) use self::set_aside::{RefusedEdit, Request};
 use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
@@ -416,6 +416,7 @@ impl Outbox {
             core.context.carrier.withdraw(topic);
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
+        self.let_edits_pass_markers(&mut core.context, topic);
         let (upload_room, barrier) = (self.upload_room(topic), self.barrier(topic));
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
@@ -472,7 +473,9 @@ impl Outbox {
                     let barrier =
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
                     let unsealed = (hold == Hold::Unsealed).then(|| queue.first_unsealed()).flatten();
-                    let barrier = unsealed.map_or(barrier, |row| row.min(barrier));
+                    let stream = topic.board().and_then(|board| self.streams.get(&board)).map(|next| next.0);
+                    let barrier =
+                        unsealed.into_iter().chain(queue.next_marker(stream)).fold(barrier, u64::min);
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);

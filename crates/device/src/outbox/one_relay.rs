@@ -1,8 +1,9 @@
 //! Passing edits on where only the own relay can store. Nothing is saved then, so the clock takes the place of receipts.
 
-use tessellate_wire::{Time, Topic};
+use tessellate_wire::{Set, Time, Topic};
 
 use super::Outbox;
+use super::entry::Entry;
 use super::queue::Queue;
 use super::timers::STRIDE_EVERY;
 use crate::Store;
@@ -32,6 +33,31 @@ impl Outbox {
                 queue.entries.iter_mut().for_each(|entry| entry.store_stamp(context, *topic));
             }
         }
+    }
+
+    /// A marker waits until the edits before it are saved, and would hold up those behind it. So it goes to the back.
+    pub(super) fn let_edits_pass_markers<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        let (Topic::Board(board), true) = (topic, context.link.is_alone()) else { return };
+        let current = self.streams.get(&board).map(|next| next.0);
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        let Some(first) = queue.next_marker(current) else { return };
+        let held = || queue.entries.iter().skip_while(|entry| entry.rows.start < first);
+        // An empty edit at the start of a longer stream only looks like a marker.
+        let later = held().filter(|it| !it.is_marker()).filter_map(|it| Some(it.numbers()?.first.stream));
+        let (streams, pinned) = (Set::from_iter(later.chain(current)), [queue.gate, queue.copy]);
+        let may_move = |entry: &Entry| {
+            entry.rows.start >= first
+                && entry.is_marker()
+                && !entry.has_receipts
+                && entry.numbers().is_some_and(|it| !streams.contains(&it.first.stream))
+                && !pinned.iter().flatten().any(|edit| entry.has_edit(*edit))
+        };
+        if held().skip_while(|entry| !may_move(entry)).all(may_move) {
+            return;
+        }
+        let markers = Vec::from_iter(held().filter(|it| may_move(it)).map(|it| it.cargo.clone()));
+        queue.remove(context, &mut self.awaited, may_move);
+        markers.into_iter().for_each(|marker| self.push(context, topic, marker));
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_wire::device::{Freeing, Request};
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::{Hash, Map, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId, Time, Topic};
 
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
@@ -176,11 +176,25 @@ impl Queue {
     /// cannot tell. So it waits, or a relay could swallow the earlier one and leave every board with a gap.
     pub fn next_stream(&self) -> Option<u64> {
         let stream = |entry: &Entry| entry.numbers().map(|numbers| numbers.first.stream);
-        let unsaved = || self.entries.range(self.signed()..);
+        let signed = self.signed();
+        let markers = self.entries.range(signed..).take_while(|entry| entry.is_marker()).count();
+        let unsaved = || self.entries.range(signed + markers..);
         let first =
             unsaved().find_map(stream).filter(|first| unsaved().rev().find_map(stream) != Some(*first))?;
         unsaved()
             .find(|entry| stream(entry).is_some_and(|stream| stream != first))
+            .map(|entry| entry.rows.start)
+    }
+
+    /// The row of the first marker that follows an unsaved edit. `current` is the stream of the next edit.
+    pub fn next_marker(&self, current: Option<StreamId>) -> Option<u64> {
+        // The copy that an edit waits for may lie behind the marker.
+        let first = if self.copy.is_some() { self.signed() } else { self.saved };
+        let mut unsaved = self.entries.range(first..).skip_while(|entry| entry.is_marker());
+        // A marker ends its stream, so most queues need no search.
+        let first = unsaved.clone().find_map(Entry::numbers)?.first.stream;
+        (current != Some(first))
+            .then(|| unsaved.find(|entry| entry.is_marker()))?
             .map(|entry| entry.rows.start)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, BoardId, Hash, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, Hash, Set, StreamId, Topic};
 
 use super::{Cargo, Outbox};
 use crate::board::spare_from_shedding;
@@ -29,9 +29,16 @@ pub(crate) struct RefusedEdit {
     /// The number of its first unsaved record, which may be a fragment. An edit in a blob has none.
     #[serde(deserialize_with = "or_default")]
     pub first_record: Option<u64>,
-    /// Release 0.7 named the postponed edit that it stood for.
     #[serde(deserialize_with = "or_default")]
-    pub request: Option<(StreamId, Hash)>,
+    pub request: Option<Request>,
+}
+
+/// The postponed edit that a refused one stands for. A copy of the device may have made it under another id.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub marker: StreamId,
+    /// Of the map and key.
+    pub key: Hash,
 }
 
 /// What is outstanding in one group.
@@ -118,6 +125,27 @@ impl Outbox {
             saved.push(edit.update);
         }
         spare_from_shedding(&mut context.rows, board, &saved);
+    }
+
+    /// Forgets the refused edits whose markers are `found`, but for those that a later one of their key builds on.
+    pub(super) fn take_back_requests<S: Store>(
+        &mut self,
+        rows: &mut Rows<S>,
+        board: BoardId,
+        found: &[StreamId],
+    ) {
+        let Some(aside) = self.set_aside.get_mut(&board) else { return };
+        let mut kept_keys = Set::default();
+        for (topic, row, edit) in rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)).into_iter().rev()
+        {
+            let Some(request) = edit.request.filter(|_| edit.outstanding() > 0) else { continue };
+            if edit.may_be_saved && found.contains(&request.marker) && !kept_keys.contains(&request.key) {
+                rows.delete(Table::Refused.numbered(topic, row));
+                (aside.edits, aside.may_be_saved) = (aside.edits - 1, aside.may_be_saved - 1);
+            } else {
+                kept_keys.insert(request.key);
+            }
+        }
     }
 
     /// With the blobs of named versions.

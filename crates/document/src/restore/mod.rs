@@ -21,7 +21,7 @@ use super::union::{Union, cut};
 
 /// Of two values for one key the higher client's wins. Nearly every writer's is above these, and two restores at once
 /// still hardly ever draw the same.
-pub const LOW_CLIENTS: u32 = 1 << 22;
+pub(super) const LOW_CLIENTS: u32 = 1 << 22;
 /// The first of the 2^32 clients of copies that lie beside their originals.
 const FIRST_CLIENT_BESIDE: u64 = 2 << 32;
 

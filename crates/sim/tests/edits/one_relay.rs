@@ -237,3 +237,17 @@ fn relays_store_an_edit_once_whose_author_restarts_before_its_receipts() {
     world.run_for(Duration::from_secs(30));
     assert_eq!(stored(&mut world), before, "it was stored again");
 }
+
+#[test]
+fn a_marker_holds_up_no_edit_beside_one_relay() {
+    let (mut world, pair, group) = with_one_relay(false);
+    world.run_for(Duration::from_secs(10));
+    for marker in [[1; 8], [2; 8]].map(tessellate_wire::StreamId) {
+        world.set(pair[0], group, "key", "1");
+        world.act(pair[0], |core| core.mark_edits(group.into(), marker)).unwrap();
+    }
+    assert_later_edit_is_seen(&mut world, pair, group);
+    world.end_faults();
+    world.run_until("all is saved", |world| !world.device(pair[0]).has_waiting_work());
+    world.settle();
+}

@@ -7,8 +7,6 @@ mod board_list;
 mod changes;
 mod group;
 mod invite;
-mod keys;
-mod postponed;
 mod salvage;
 mod session;
 mod transfer;

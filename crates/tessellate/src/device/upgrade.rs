@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tessellate_sdk::{BoardId, Client, DeviceId, Postponed, Seen};
+use tessellate_sdk::{BoardId, Client, Contest, DeviceId, Postponed};
 use tessellate_wire::Hash;
 
-use super::keys::key_edit;
+use super::board::key_edit;
 
 const FILE: &str = "postponed.json";
 
@@ -18,7 +18,7 @@ struct Entry {
     edit: Edit,
     #[serde(default)]
     ids: Vec<String>,
-    contest: Option<Seen>,
+    contest: Option<Contest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,12 +34,7 @@ pub async fn convert(home: &Path, client: &Client) -> anyhow::Result<()> {
     if edits.is_empty() {
         return Ok(());
     }
-    for (id, edit) in edits {
-        let mut all = client.postponed(id)?;
-        all.retain(|old| old.edit.key != edit.edit.key);
-        all.push(edit);
-        client.set_postponed(id, &all)?;
-    }
+    edits.into_iter().try_for_each(|(id, edit)| client.postpone(id, edit))?;
     client.stored().await?;
     tessellate_node::files::remove(&home.join(FILE))
 }
@@ -61,7 +56,7 @@ pub fn unconverted_edits(home: &Path, device: Option<DeviceId>) -> anyhow::Resul
             Edit::Set { key, value } => key_edit(key, Some(value)),
             Edit::Unset { key } => key_edit(key, None),
         };
-        (group, Postponed { edit, ids, seen: contest })
+        (group, Postponed { edit, ids, contest })
     });
     Ok(converted.collect())
 }

@@ -67,9 +67,9 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
     relays.kill(2..5);
     relays.restart(0..2);
-    bob.unconfirmed(&["board", "set", &group, "e", "first"]);
-    bob.unconfirmed(&["board", "set", &group, "e", "second"]);
-    bob.refused(&["board", "unset", &group, "stale", "--timeout", "3"], "nothing was changed");
+    bob.unconfirmed(&["board", "set", &group, "a", "first"]);
+    bob.unconfirmed(&["board", "set", &group, "a", "second"]);
+    bob.unconfirmed(&["board", "unset", &group, "stale"]);
     bob.unconfirmed(&["sync"]);
     bob.refused(&["group", "rotate", &group, "--timeout", "3"], "cannot tell yet");
     former.unconfirmed(&["board", "set", &group, "b", "back"]);
@@ -82,16 +82,13 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     former.set(&group, "d", "later");
     for outsider in [&viewer, &stranger] {
         let outcome = outsider.run(&["sync"]);
-        assert!(outcome.stderr.contains("were refused"), "{outcome:?}");
+        assert!(outcome.stderr.contains("an earlier edit was refused"), "{outcome:?}");
     }
     stranger.refused(&["board", "set", &group, "c", "forbidden"], "not a member");
     alice.ok(&["group", "add", &group, &stranger.user]);
     alice.set(&group, "d", "last");
     for reader in [&bob, &stranger, &alice] {
-        assert_eq!(
-            reader.board(&group),
-            json!({ "a": "old", "stale": "old", "b": "back", "d": "last", "e": "second" })
-        );
+        assert_eq!(reader.board(&group), json!({ "a": "second", "b": "back", "d": "last" }));
     }
 }
 

@@ -138,9 +138,7 @@ fn a_postponed_edit_outlasts_damage_to_another_row_and_is_never_lost_unnoticed()
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     relays.kill(0..5);
-    let request = json!([{ "group": group, "edit": { "set": { "key": "unsent", "value": "1" } } }]);
-    std::fs::write(bob.path.join("postponed.json"), request.to_string()).unwrap();
-    bob.ok(&["whoami"]);
+    bob.unconfirmed(&["board", "set", &group, "unsent", "1"]);
     let copy = Home::empty(relays.path("copy"));
     let export_after = |table: &[u8], is_lost: bool| {
         copy_folder(&bob.path, &copy.path);

@@ -20,7 +20,7 @@ fn a_removed_member_gets_its_own_refused_attachment_and_no_other() {
 }
 
 #[test]
-fn the_offline_edit_of_a_device_that_is_turned_down_is_kept_as_refused() {
+fn the_postponed_edit_of_a_device_that_is_turned_down_is_kept_as_refused() {
     let mut relays = Relays::start();
     let (ann, federation) = (relays.user("ann"), relays.federation());
     let (group, code) = (ann.group_with(&[]), ann.ok(&["device", "link"]));
@@ -32,7 +32,8 @@ fn the_offline_edit_of_a_device_that_is_turned_down_is_kept_as_refused() {
         late.run(&[command, &["--timeout", "0.3"]].concat()).expect(3);
     }
     relays.restart(0..5);
-    late.refused(&["sync"], "were refused");
+    late.refused(&["sync"], "an earlier edit was refused");
+    assert!(!late.path.join("postponed.json").exists());
     assert_eq!(late.ok(&["board", "export", &group]), r#"{"key":"my work"}"#);
     assert!(late.ok(&["board", "export", &group, "--yjs", "--with-refused"]).contains("my work"));
 }

@@ -108,29 +108,6 @@ async fn an_undo_by_the_library_is_an_edit_like_any_other() {
     assert_eq!(contents(&his).into_keys().collect::<Vec<_>>(), ["tea"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_board_that_has_typed_billions_of_letters_while_open_goes_on_saving() {
-    use tessellate_sdk::yrs::encoding::write::Write;
-    use tessellate_sdk::yrs::updates::decoder::Decode;
-    let relays = Relays::start();
-    let [(_ann, hers), (_bob, his)] = team([relays.options(0), relays.options(1)]).await;
-    for report in ["1", "2", "3", "4"] {
-        let aged = hers.edit(|edit| {
-            // One client with one collected block, and no deletions.
-            let (client, mut update) = (edit.doc().client_id(), vec![1, 1]);
-            let clock = edit.state_vector().get(&client).into();
-            [client.get(), clock, 0, 1_000_000_000, 0]
-                .into_iter()
-                .for_each(|number| update.write_var(number));
-            edit.apply_update(tessellate_sdk::yrs::Update::decode_v1(&update).unwrap()).unwrap();
-        });
-        assert!(aged.unwrap().is_some());
-        soon(hers.saved(set(&hers, "report", report))).await.unwrap();
-    }
-    soon(his.sync()).await.unwrap();
-    assert_eq!(contents(&his)["report"], "4");
-}
-
 #[test]
 fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
     let mut relays = Relays::start();
@@ -187,21 +164,22 @@ fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str, entries: &[(&st
 }
 
 #[test]
-fn an_edit_beside_two_relays_replaces_a_former_writers_undecided_value() {
+fn an_edit_is_not_confirmed_while_a_former_writers_value_may_yet_beat_it() {
     let mut relays = Relays::start();
     let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
     let group = alice.group_with(&[&bob, &carol]);
-    alice.set(&group, "c", "base");
     carol.board(&group);
-    bob.set(&group, "c", "old");
     set_so_as_to_win(&relays, &bob, &group, &[("a", "old")]);
     alice.ok(&["group", "remove", &group, &bob.user]);
-    assert_eq!(alice.board(&group), json!({ "a": "old", "c": "old" }));
+    assert_eq!(alice.board(&group), json!({ "a": "old" }));
 
     relays.kill(2..5);
     let outcome = carol.run(&["board", "set", &group, "a", "new"]);
-    assert_eq!(outcome.code, Some(0), "{outcome:?}");
-    carol.ok(&["board", "unset", &group, "c"]);
+    // Two relays that had yet to hear of the removal would let the command read that value, and replace it.
+    assert!(
+        outcome.code == Some(0) || outcome.stderr.contains("not confirmed yet: a former writer"),
+        "{outcome:?}"
+    );
     carol.ok(&["board", "set", &group, "b", "other", "--timeout", "20"]);
     relays.restart(2..5);
     carol.ok(&["sync"]);
@@ -223,7 +201,8 @@ fn a_large_edit_contests_only_its_own_keys_and_a_contested_edit_spares_later_val
     alice.set(&group, "picture", &large);
     carol.ok(&["board", "unset", &group, "gone"]);
     for key in ["a", "b"] {
-        carol.set(&group, key, "new");
+        let outcome = carol.run(&["board", "set", &group, key, "new"]);
+        assert!(outcome.code == Some(0) || outcome.stderr.contains("a former writer"), "{outcome:?}");
     }
     carol.set(&group, "price", "100");
     relays.restart(2..5);
@@ -253,18 +232,18 @@ fn an_edit_replaces_an_older_value_that_only_the_relays_which_save_it_hold() {
 }
 
 #[test]
-fn a_newcomers_edit_is_exported_while_it_waits_and_after_it_is_refused() {
+fn a_postponed_edit_is_exported_while_it_waits_and_after_it_is_refused() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[]);
     alice.set(&group, "price", "100");
     alice.ok(&["group", "add", &group, &bob.user, "--role", "viewer"]);
     relays.kill(0..5);
-    bob.unconfirmed(&["board", "set", &group, "offer", "5"]);
-    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"offer":"5"}"#);
+    bob.unconfirmed(&["board", "set", &group, "price", "5"]);
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"5"}"#);
     relays.restart(0..5);
     bob.refused(&["sync"], "were refused");
-    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"offer":"5","price":"100"}"#);
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"5"}"#);
 
     let file = relays.path("export").display().to_string();
     let imported = |option: &[&str]| {
@@ -274,7 +253,7 @@ fn a_newcomers_edit_is_exported_while_it_waits_and_after_it_is_refused() {
         alice.board(&copy)
     };
     assert_eq!(imported(&[]), json!({ "price": "100" }));
-    assert_eq!(imported(&["--with-refused"]), json!({ "offer": "5", "price": "100" }));
+    assert_eq!(imported(&["--with-refused"]), json!({ "price": "5" }));
     bob.ok(&["board", "discard", &group]);
     bob.ok(&["sync"]);
     assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"100"}"#);
@@ -286,6 +265,7 @@ fn a_refused_edit_whose_board_an_earlier_release_has_emptied_is_exported_after_a
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     alice.set(&group, "price", "100");
+    // Unlike the value of an offline `board set`, this one cannot be shown without the last.
     let file = relays.path("edit").display().to_string();
     bob.ok(&["board", "export", &group, "--yjs", "--output", &file]);
     let edited = tessellate_sdk::document_of(std::fs::read(&file).unwrap()).unwrap();

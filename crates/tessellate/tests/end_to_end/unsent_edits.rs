@@ -12,10 +12,10 @@ fn set_offline(home: &Home, group: &str, key: &str, value: &str) {
 
 const KEYS: [&str; 2] = ["0", "1"];
 
-/// Bob sets keys whose values he has not read. Those have the lowest of the ordinary client ids.
+/// Bob replaces values of Alice's that he has not read. Hers have the highest of the ordinary client ids.
 fn set_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
     bob.board(group);
-    let older = Doc::with_client_id(tessellate_sdk::LOW_CLIENTS.into());
+    let older = Doc::with_client_id(u32::MAX.into());
     let (map, mut change) = (older.get_or_insert_map("board"), older.transact_mut());
     KEYS.iter().for_each(|key| _ = map.insert(&mut change, *key, "old"));
     let file = relays.path("older").display().to_string();
@@ -38,74 +38,47 @@ fn save_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) 
 }
 
 #[test]
-fn an_offline_edit_erases_no_saved_value_that_its_device_had_not_read() {
+fn an_offline_edit_replaces_an_older_value_that_its_device_had_not_read() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     set_unread_keys(&mut relays, [&alice, &bob], &group);
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group), json!({ "0": "old", "1": "old", "last": "new" }));
-    alice.set(&group, "last", "later");
+    let board = alice.board(&group);
+    assert!(KEYS.iter().all(|key| board[key] == "new"), "an older value has won");
+    alice.set(&group, "0", "later");
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group)["last"], "later");
-}
-
-/// Each key would be lost by an even chance if the ids were drawn alike.
-#[test]
-fn an_unsynced_set_and_unset_leave_the_values_that_were_saved_later() {
-    let mut relays = Relays::start();
-    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
-    let (group, keys) = (alice.group_with(&[&bob]), ["a", "b", "c", "d", "e", "f"]);
-    keys[..3].iter().for_each(|key| alice.set(&group, key, "base"));
-    bob.board(&group);
-    relays.wait_until_repaired();
-    relays.kill(0..5);
-    for key in keys {
-        set_offline(&bob, &group, key, "early");
-        bob.run(&["board", "unset", &group, key, "--timeout", "0.2"]).expect(3);
-    }
-    // The device that has read more goes first, even if it has not synced either.
-    relays.restart(0..2);
-    keys[..5].iter().for_each(|key| alice.set(&group, key, "later"));
-    relays.restart(2..5);
-    alice.set(&group, keys[5], "later");
-    bob.ok(&["sync"]);
-    assert!(keys.iter().all(|key| alice.board(&group)[key] == "later"), "a later value is gone");
+    assert_eq!(alice.board(&group)["0"], "later");
 }
 
 #[test]
-fn a_former_members_offline_edits_go_out_once_it_is_back_and_spare_values_that_it_had_not_read() {
+fn an_offline_edit_fills_a_key_whose_unread_value_was_deleted() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    ["read", "replaced", "deleted"].iter().for_each(|key| bob.set(&group, key, "base"));
-    alice.ok(&["group", "remove", &group, &bob.user]);
-    bob.ok(&["sync"]);
-    ["replaced", "unread", "undone"].iter().for_each(|key| alice.set(&group, key, "hers"));
-    alice.ok(&["group", "add", &group, &bob.user]);
-    relays.kill(0..5);
-    ["read", "replaced", "unread", "undone", "new"]
-        .iter()
-        .for_each(|key| set_offline(&bob, &group, key, "his"));
-    for key in ["undone", "deleted"] {
-        bob.run(&["board", "unset", &group, key, "--timeout", "0.2"]).expect(3);
+    bob.board(&group);
+    for key in KEYS {
+        alice.set(&group, key, "old");
+        alice.ok(&["board", "unset", &group, key]);
     }
+    relays.kill(0..5);
+    KEYS.iter().for_each(|key| set_offline(&bob, &group, key, "new"));
     relays.restart(0..5);
     bob.ok(&["sync"]);
-    assert_eq!(
-        alice.board(&group),
-        json!({ "read": "his", "new": "his", "replaced": "hers", "unread": "hers", "undone": "hers" })
-    );
+    let board = alice.board(&group);
+    assert!(KEYS.iter().all(|key| board[key] == "new"), "a deleted value has won");
 }
 
 #[test]
-fn an_offline_edit_replaces_what_its_device_has_read_and_its_own_earlier_ones() {
+fn an_offline_edit_replaces_earlier_offline_ones_of_its_own_and_of_others() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     alice.set(&group, "key", "base");
     bob.board(&group);
     relays.kill(0..5);
+    set_offline(&alice, &group, "key", "hers");
+    std::thread::sleep(std::time::Duration::from_secs(3));
     ["1", "2", "3"].iter().for_each(|value| set_offline(&bob, &group, "key", value));
     set_offline(&bob, &group, "gone", "soon");
     bob.run(&["board", "unset", &group, "gone", "--timeout", "0.2"]).expect(3);

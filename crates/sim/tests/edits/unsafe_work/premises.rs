@@ -126,16 +126,26 @@ fn an_edit_whose_premise_a_damaged_row_has_taken_is_saved_only_if_relays_have_th
 }
 
 #[test]
-fn an_edit_waits_for_the_copy_of_its_premise_beside_an_objection() {
-    let (mut world, [ann, cat], group) = read_a_lone_paste(1);
-    let (edit, board) = (world.set(ann, group, "word", "ann"), group.first_board());
-    world.run_for(seconds(15));
-    world.act(ann, |core| core.recover_board(board)).unwrap();
-    let later = world.set(ann, group, "later", "ann");
-    assert!(world.run_within(seconds(600), |world| world.is_saved(edit) && world.is_saved(later)));
-    world.destroy(ann);
-    world.start(cat);
-    ["word", "paste", "later"].into_iter().for_each(|key| await_key(&mut world, cat, group, key));
+fn an_edit_waits_for_the_copy_of_its_premise_beside_a_marker_or_an_objection() {
+    for case in ["marker", "objection"] {
+        let (mut world, [ann, cat], group) = read_a_lone_paste(1);
+        let (edit, board) = (world.set(ann, group, "word", "ann"), group.first_board());
+        world.run_for(seconds(15));
+        match case {
+            "marker" => {
+                world.act(ann, |core| core.mark_edits(board, tessellate_wire::StreamId([7; 8]))).unwrap()
+            }
+            _ => world.act(ann, |core| core.recover_board(board)).unwrap(),
+        }
+        let later = world.set(ann, group, "later", "ann");
+        assert!(
+            world.run_within(seconds(600), |world| world.is_saved(edit) && world.is_saved(later)),
+            "{case}"
+        );
+        world.destroy(ann);
+        world.start(cat);
+        ["word", "paste", "later"].into_iter().for_each(|key| await_key(&mut world, cat, group, key));
+    }
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Scene {
             Kind::Postponed => {
                 let edit = KeyEdit { map: "map".into(), key: KEY.into(), value: Some("1".into()) };
                 world.act(author, |core| {
-                    core.set_postponed(board, &[Postponed { edit, ids: vec!["1".into()], seen: None }])
+                    core.postpone(board, Postponed { edit, ids: vec!["1".into()], contest: None })
                 });
             }
             Kind::Attachment => {
@@ -137,8 +137,7 @@ impl Scene {
         let postponed = self.world.device(author).postponed(board).unwrap();
         if !postponed.is_empty() {
             self.sync(author);
-            self.world.set(author, board, KEY, "1");
-            self.world.act(author, |core| core.set_postponed(board, &[]));
+            self.world.act(author, |core| core.make_postponed(board, &postponed)).unwrap();
         }
         let Work::Draft(draft) = work else { return work };
         self.world.act(author, |core| core.extend_attachment(board, draft, FILE)).unwrap();

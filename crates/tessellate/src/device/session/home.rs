@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use futures_util::TryFutureExt;
 use tessellate_sdk::{
-    Client, DeviceStanding, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Status, Store,
+    Client, DeviceStanding, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store,
 };
 use tessellate_wire::ids::RELAYS;
 use tokio::sync::watch;
@@ -121,10 +121,6 @@ impl Session {
             _ => {}
         }
         for id in self.client.boards_with_refused_work().unwrap_or_default() {
-            // A group that the device has founded goes out whole if relays take the device in after all.
-            if self.client.group(id.group).info()?.is_none_or(|info| info.status != Status::Creating) {
-                self.client.refuse_if_uninvited(id)?;
-            }
             output::note(format!(
                 "note: some of this device's edits or attachments were refused; `board export {id}` still \
                  shows the edits, and `board discard` erases them"

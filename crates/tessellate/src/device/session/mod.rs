@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tessellate_sdk::{Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, Pending, Status};
+use tessellate_sdk::{
+    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
+};
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tokio::sync::watch;
@@ -22,7 +24,6 @@ pub use self::home::{
     write_private,
 };
 use self::notices::Notices;
-use super::postponed;
 use crate::output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -211,30 +212,34 @@ impl Session {
     }
 
     async fn confirm_postponed(&self, id: BoardId) -> anyhow::Result<()> {
-        let board = self.client.open_board(id)?;
-        let sync = self.confirm(self.sync_ahead_of_changes(&board).map(Ok)).await?;
-        self.make_postponed(&board, sync)
+        if self.send_postponed(id, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
     }
 
-    /// Leaves them for later if there is no majority.
-    async fn try_postponed(&self, id: BoardId) -> anyhow::Result<()> {
+    /// Reads the board for its postponed edits, and returns whether it could.
+    async fn send_postponed(&self, id: BoardId, needs_majority: bool) -> anyhow::Result<bool> {
         let board = self.client.open_board(id)?;
-        let sync = async {
-            tokio::select! {
-                biased;
-                synced = self.sync_ahead_of_changes(&board) => Ok(Some(synced)),
-                read = self.read_without_majority(&board) => read.map(|()| None),
+        // A relay is also cut off for a moment as the others return, and may lack what they hold.
+        let sync_by =
+            match self.client.postponed(id)?.iter().any(|it| it.edit.value.is_some() && it.contest.is_none())
+            {
+                _ if needs_majority => self.deadline,
+                true => self.halfway(),
+                false => Instant::now(),
+            };
+        let mut sync = self.wait_until(sync_by, self.sync_ahead_of_changes(&board).map(Ok)).await?;
+        if sync.is_none() {
+            if needs_majority {
+                return Ok(false);
             }
-        };
-        let sync = self.wait_until(self.halfway(), sync).await?.flatten();
-        sync.map_or(Ok(()), |sync| self.make_postponed(&board, sync))
-    }
-
-    fn make_postponed(&self, board: &Board, sync: Result<(), Error>) -> anyhow::Result<()> {
-        if let Some(cause) = postponed::make(self, board, sync)? {
+            let Some(read) = self.wait_until(self.deadline, self.read(&board).map(Ok)).await? else {
+                return Ok(false);
+            };
+            sync = read.err().map(Err);
+        }
+        if let Some(cause) = board.send_postponed(sync, self.halfway()).await? {
             output::note(format!("note: an earlier edit was refused: {cause}"));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// [`Board::sync`] also waits for the device's changes to the group, and a leave waits for postponed edits.
@@ -278,7 +283,9 @@ impl Session {
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
         for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group.id()) {
-            self.try_postponed(id).await?;
+            if !self.send_postponed(id, false).await? {
+                return Ok(false);
+            }
         }
         let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
         Ok(group.info()?.is_some_and(|info| !is_outside(info.status))
@@ -358,6 +365,16 @@ fn count_waiting(client: &Client) -> Result<usize, Error> {
         count += client.group(info.group).count_unsaved()?;
     }
     Ok(count)
+}
+
+/// [`Board::outcome_of`], once it can tell.
+pub async fn outcome_of(board: &Board, edit: &KeyEdit, update: &[u8]) -> Result<KeyOutcome, Error> {
+    loop {
+        match board.outcome_of(edit.map_key(), update)? {
+            Some(outcome) => return Ok(outcome),
+            None => sleep(POLL_INTERVAL).await,
+        }
+    }
 }
 
 async fn sync_and_flush(group: &Group) -> Result<(), Error> {
