@@ -61,10 +61,11 @@ impl RollCall {
         if now < self.due {
             return;
         }
-        if self.asked.is_some_and(|(_, through)| through == relay) {
+        // The device may have moved on, as it soon does from a relay whose owner is down.
+        if let Some((_, through)) = self.asked {
             self.unanswered += 1;
-            self.unanswered_at.insert(relay);
-            if self.unanswered_at.len() == 1 && !is_cut_off(context) {
+            self.unanswered_at.insert(through);
+            if self.unanswered_at.iter().eq([relay]) && !is_cut_off(context) {
                 context.report_stuck();
             }
         }
