@@ -38,3 +38,5 @@ Once work has waited 2 s, the device now asks for witnesses in those cells, ever
 The same mistake ran the other way: a gateway whose own cell was cut off let work go in a healthy cell. That now takes an unanswered call too.
 
 **Limits.** The first edit waits about 10 s. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
+
+**What failed.** We first counted a call only if the device was still at the relay that took it. Edits then stopped for over 15 s in a script, probably because a device keeps leaving relays whose owner is down.
