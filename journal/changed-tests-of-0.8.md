@@ -22,7 +22,7 @@ These are new in 0.8.
 | `a_busy_node_is_shunned_for_its_own_cells_boards_only` | It accepts any other relay. | **Weaker,** after a failure. It demanded the nearest. |
 | `a_device_that_is_sent_elsewhere_goes_to_its_standby_…` | It forbids dials only at the node that sent it away. | Right, since the device now dials a standby. |
 | The simulator's check that a remover sends nothing under the old key | A device that is told that most owners are down is excused. | Weaker. The excuse lasts for the whole removal, and a lying gateway can give it. |
-| Four scripts of `embargoes.rs` | Other set-ups, for adds that wait for unsaved edits and for an earlier takeover | Their assertions stand. |
+| Three scripts of `embargoes.rs`, and their helper | Other set-ups, for adds that wait for unsaved edits and for an earlier takeover | Their assertions stand. |
 
 ## As strict, or stricter
 
