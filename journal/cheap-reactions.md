@@ -12,7 +12,7 @@ A slow node also looked well as soon as its devices had left, so they all return
 
 ## What each rule gains
 
-`closing-the-cells/town.rs` plays 60 devices on four cells in the simulator for two minutes, and `switches.patch` beside it turns rules off. Each row is one run. Nothing here ran on real processes.
+`closing-the-cells/town.rs` plays 60 devices on four cells in the simulator for two minutes, and `switches.patch` beside it turns rules off. Each row is one run.
 
 | Fault | Rules | Handshakes | Moves | Subscriptions |
 |---|---|---|---|---|

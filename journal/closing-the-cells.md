@@ -45,6 +45,9 @@ At first, a standby that had no successor after 3 s was told the new gateway. Th
 One stray device keeps a pair of nodes pulsing, and a node has thousands of devices. So no share of strays is small enough, and a standby now never names a gateway outside its own cell.
 The price is that a stray device notices by its pings when its gateway alone freezes, which takes up to 5 s.
 
+With that, the same run at `--scale 0.04` had **33 pulses a second for the mean node and 58 for the busiest, and no trunk to another relay's other cells.** It was valid and had no violation.
+It is one run, and the final code has not been played at `--scale 0.15`.
+
 A script with a fault at each moment of the move found an older gap. A watcher forgot that a gateway was silent as soon as its last standby had moved in, so the next to come got no warning and took 1.1 s. It now remembers that for its peers.
 
 ## Standbys go where there is room
@@ -58,7 +61,8 @@ With 6,400 devices a node and one standby each, the mean node is at 67% of a cap
 | **Each standby names a rank that its team shares, and the node asks the highest to leave** | Chosen. The threshold finds itself. The device remembers it for an hour, so a board switch dials no relay in vain. |
 
 A node does this only after 40 calm seconds, and for 100 standbys a second, since a crowd that is passing through would otherwise cause more moves.
-In the simulator, with 40 devices and a cap of 26, no node keeps over 18 connections and nobody dials once they have settled. **It has not run on real processes.**
+In the simulator, with 40 devices and a cap of 26, no node keeps over 18 connections and nobody dials once they have settled. At an eighth of the peak, the median calm node had 12,326 connections and the fullest 14,095, where the fullest on 0.7 had about 16,600.
+**That is 74% of the cap, and misses the 70%.** Nodes often called themselves slow in that run, and then make no room. It cost about 180 handshakes a second, beside 530 for standbys that follow.
 The price is that some teams fail over to a further relay. The older spreading by `prompt_sessions` stays, because devices of 0.7 know only that one, and because it answers another question: whether the node could serve them.
 
 ## Pings and witnesses
