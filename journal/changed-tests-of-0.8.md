@@ -64,5 +64,5 @@ Deleting words changes a text's width, so the deletion itself calls the old text
 | Undo and Redo of the restore, a deletion, and another restore | Nothing is doubled, and the deleted shape stays away. | Model |
 | An offline move, while the restorer reloads and a viewer watches | The shape returns only when an editor next opens the board or syncs again. | Chromium |
 
-[This patch](changed-tests-of-0.8.patch) has three expected failures and the line for the known issues.
+The rescue has since been [taken out](changes-during-a-restore.md#why-it-was-taken-out), and tests check that such content stays away.
 One way out is to bring no words back for a change that leaves the text's letters in doubt. Another is to have the changer's page write the shape again, from a state that has all earlier deletions. Neither was tried.

@@ -1,5 +1,7 @@
 # Changes to a shape that a restore takes off
 
+This is still open. The fix below was built and taken out before any release, because it [brought back what people had deleted](#why-it-was-taken-out). Its code and tests are in [a patch](changes-during-a-restore.patch), whose two test files need merging by hand.
+
 ## The problem
 
 A model tester drew a stroke while another user pressed Restore. It vanished at pen-up under "Saved", and "Before restoring" had 12 of its 71 points. A move or a new colour was lost the same way.
@@ -23,7 +25,7 @@ Only the last was built.
 | Write the whole shape with each change | Every edit pays, and two people's changes to different properties no longer merge. |
 | Bring back any shape that has a change and no entry | Undoing the making of a shape leaves others' changes too. Yjs does not say who deleted an item, or why. |
 | Keep the late work in another version | It piles up versions that only an admin can delete, and the stroke still vanishes under the pen. |
-| **The restore lists the shapes that it takes off, and a change to a listed shape brings it back** | Built |
+| **The restore lists the shapes that it takes off, and a change to a listed shape brings it back** | Built, and taken out |
 
 The list costs an id for each shape, as `erased` does. The restore takes out every change to those shapes that a version has, so any that is left is late work.
 
@@ -44,12 +46,12 @@ These were found by reading.
 - A version may hold a change without its shape. The restore deletes it.
 - An Undo after the restore puts back the change that its step had replaced. It now leaves listed shapes alone.
 
-## Tests
+## The patch's tests
 
 `restoring-model.test.ts` plays the three orders for a move, a colour, points and a label, by the restorer and by another. With the list left empty, all three fail. Its random histories passed 120 of 120 seeds.
 `app-restoring.test.ts` has the stroke in Chromium, and an image that is moved offline with both boards closed.
 
-## Limits
+## The patch's limits
 
 - A restore by another program, or by the app of release 0.7, lists nothing, and takes such a shape off as before. A page of 0.7 also still drops a change that it writes after the restore has arrived.
 - A change stays without its shape if both pages have closed and "Before restoring" is deleted, or was never made.
@@ -57,3 +59,28 @@ These were found by reading.
 - A page that hears of the restore and of earlier deletions in one update brings the shape back as it last saw it.
 - A page that has not loaded an image brings its shape back from memory without storing the file again. If neither page has it and the restorer has freed it, only the version has the picture.
 - A deletion that reaches the restorer during the upload is overruled, if the version has what it deleted.
+
+## Why it was taken out
+
+A model reviewer showed in Chromium that a guest who was invited afterwards read words that had been deleted and saved. Release 0.7 has no such leak.
+
+The rescue copies all that a page, or "Before restoring", last had of a shape. But Yjs keeps deletions as one set of ids, so an item that the restore deleted looks the same as one that a person deleted too. The limits above name two such orders, and we wrongly took them for harmless. The random histories never deleted anything.
+
+| Case | What came back |
+|---|---|
+| Words are cut across a restore, which also changes the text's width, and the deleter closes the board. | The whole old text |
+| Words were cut and saved long before. Somebody who has been offline since then moves the text. | The cut words |
+| A link is removed across a restore. | The link, in `changes` |
+| A stroke's maker undoes it across a restore and closes the board, and another moves it. | The stroke |
+| A stroke is deleted between two restores, the second of which drops the deletion's entry, and another moves it offline. | The stroke |
+
+Each case is now a test in `restoring-model.test.ts`, which fails with the rescue and passes without it. `app-restoring.test.ts` plays the first two in Chromium.
+
+| Way out | Verdict |
+|---|---|
+| Rescue only strokes and plain shapes, without words, labels or links | The last two cases have none of those, and a stroke can be handwriting. |
+| Let only a shape's maker rescue it, from its own page | It knows its own Undo, so this may be the way to save the stroke under the pen. By reading, the last case still leaks. It was not built. |
+| Record each deletion apart from Yjs's set, where no restore drops it | Pages of 0.7 write no such record. It was not built. |
+| **Take the rescue out** | Chosen. It loses one late change, as 0.7 does, and shows nothing to anybody. |
+
+A next attempt should first add deletions, Undos and closed pages to the random histories.

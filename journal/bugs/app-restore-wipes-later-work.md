@@ -23,6 +23,6 @@
 
 **Words typed meanwhile** into a canvas text which the restore deletes went with that text. The restore now leaves such a text's place on the board, where it does not show without words. `words stand that are typed into a text just as a restore deletes it` shows it.
 
-**Changes to a shape that the restore deletes** were still lost, and [now bring it back](../changes-during-a-restore.md).
+**Changes to a shape that the restore deletes** are still lost. [A fix leaked deleted words, and was taken out](../changes-during-a-restore.md).
 
 **A restore also gave up** whenever `synced` was false for a moment, as during a large paste. It now goes by the connection alone. This was found by reading.

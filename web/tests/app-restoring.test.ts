@@ -3,7 +3,19 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 
-import { agree, arrive, drag, middleOf, newBoard, pasteNoise, press, program } from './support/canvas.js';
+import {
+  agree,
+  arrive,
+  drag,
+  middleOf,
+  newBoard,
+  openText,
+  pasteNoise,
+  press,
+  program,
+  wordsOn,
+  write,
+} from './support/canvas.js';
 import type { Person } from './support/person.js';
 import { goHome } from './support/screens.js';
 import { World, becomes, eventually } from './support/world.js';
@@ -55,53 +67,37 @@ test('a restore keeps what others write while the board is being kept as a versi
   assert.deepEqual([notes, shapes.map(({ type }) => type)], ['13', ['ellipse']]);
 });
 
-test('a stroke that is being drawn during a restore stays whole, and is one step of Undo', async () => {
-  const { ada, bo } = await withVersionOf((ada) => ada.type('1'));
-  const { mouse } = bo.page;
-  await bo.pickTool('freedraw');
-  await mouse.move(400, 200);
-  await mouse.down();
-  await mouse.move(450, 250, { steps: 10 });
-  await ada.seesShapes(['freedraw']);
-  await ada.type('2');
-  await bo.seesNotes('12');
-  await restore(ada);
-  await bo.seesNotes('1');
-  await mouse.move(700, 300, { steps: 20 });
-  await mouse.up();
-  const { shapes } = await agree([ada, bo]);
-  assert.deepEqual(
-    shapes.map(({ type, width, height }) => [type, width, height]),
-    [['freedraw', 300, 100]],
-  );
-  await bo.click('Undo');
-  await ada.seesShapes([]);
-});
-
-test('an image that is moved offline comes back, although both boards were closed in between', async () => {
-  const { ada, bo, link } = await withVersionOf((ada) => ada.type('1'));
-  await pasteNoise(ada, [750, 400], 100);
-  await loadsImage(bo);
-  const [image] = (await agree([ada, bo])).shapes;
-  assert.ok(image, 'there is no image');
-  bo.line.cut();
-  const [x, y] = await middleOf(bo, image);
-  await drag(bo, [x, y], [x - 100, y]);
-  await bo.sees('On this device only');
-  await goHome(bo);
-  await restore(ada);
-  await ada.seesShapes([]);
-  await ada.sees('Saved');
-  const { page: witness } = await program(world, link);
-  await becomes(witness, () => provider.doc.getMap('images').size, 0);
-  await goHome(ada);
-  bo.line.mend();
-  await witness.waitForFunction(() => provider.doc.getArray('changes').length > 0);
-  await ada.page.getByText('Board', { exact: true }).click();
-  await ada.page.locator('canvas.interactive').waitFor();
-  await ada.seesShapes(['image']);
-  assert.equal((await ada.scene()).shapes[0]?.x, image.x - 100);
-  await loadsImage(await arrive(world, 'Cy', link));
+test('a guest reads no words that were deleted, whatever was done to their text offline during a restore', async () => {
+  for (const offline of ['deletion', 'move']) {
+    const { ada, bo, link } = await withVersionOf((ada) => ada.type('1'));
+    const cy = await arrive(world, 'Cy', link);
+    await write(ada, [500, 300], 'Pay SECRET');
+    const [text] = (await agree([ada, bo, cy])).shapes;
+    assert.ok(text, 'there is no text');
+    const absent = offline === 'deletion' ? bo : cy;
+    absent.line.cut();
+    await openText(bo, await middleOf(bo, text));
+    await press(bo, ...Array<string>(7).fill('Backspace'), 'Escape');
+    if (offline === 'move') {
+      assert.deepEqual(wordsOn(await agree([ada, bo])), ['Pay']);
+      const [x, y] = await middleOf(cy, text);
+      await drag(cy, [x, y], [x - 100, y]);
+    }
+    await absent.type('2');
+    await absent.sees('On this device only');
+    await goHome(bo);
+    await restore(ada);
+    await hasRestored(ada);
+    await ada.sees('Saved');
+    absent.line.mend();
+    await ada.seesNotes('12');
+    await ada.type('3');
+    await cy.seesNotes('123');
+    await cy.type('4');
+    const guest = await arrive(world, 'Guest', await ada.inviteLink('Can view'));
+    await guest.seesNotes('1234');
+    assert.doesNotMatch(wordsOn(await agree([ada, guest])).join(), /SECRET/, `after an offline ${offline}`);
+  }
 });
 
 test('a restore brings back a shape whose deleter reopens the board meanwhile', async () => {

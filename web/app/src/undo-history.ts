@@ -16,7 +16,7 @@ export class UndoHistory extends Y.UndoManager {
   private readonly takenBack = new Map<Step, Run[]>();
   private readonly afterRestore = new WeakMap<Step, Map<number, number>>();
   /** The steps that are a restore, or would reverse one of these. */
-  readonly restores = new WeakSet<Step>();
+  private readonly restores = new WeakSet<Step>();
   private copiesSeen = 0;
 
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {

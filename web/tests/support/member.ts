@@ -62,7 +62,6 @@ export class Member {
   hear(other: Member): void {
     Y.applyUpdate(this.doc, Y.encodeStateAsUpdate(other.shared, Y.encodeStateVector(this.doc)));
     this.tidy();
-    this.store.swept.rescue();
     this.store.settle();
   }
 

@@ -1,31 +1,20 @@
 // The package restores the whole document. The app's also has records of who deleted and copied what, which must not go
 // back in time, so the same transaction puts those right.
 
-import { type VersionId, restoredCopies } from 'tessellate-sync';
+import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { deleteItems, itemsIn, keyOf, lettersOf, runsIn, setOf, shownIn } from '../letter-runs';
 import { noteRestore, noteRestoredLetters } from '../restored';
 import { RESTORING } from '../undo-history';
 import { Deletions, runsOf } from '../whiteboard/deletions';
-import { isPlace, madeShapes, parseKey, shownShapes } from '../whiteboard/made-shapes';
-import {
-  type Change,
-  type Properties,
-  byRankOfChange,
-  deleteWhere,
-  isChange,
-  withChanges,
-} from '../whiteboard/store';
-import { noteSwept } from '../whiteboard/swept';
+import { madeShapes, parseKey } from '../whiteboard/made-shapes';
+import { type Properties, deleteWhere } from '../whiteboard/store';
 
-export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array, keptAs?: VersionId): void {
+export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array): void {
   doc.transact((transaction) => {
     const [shapes, images] = [new Map(doc.getMap('shapes')), new Map(doc.getMap('images'))];
     const erased = doc.getArray('erased').toArray();
-    const changes = doc.getArray('changes').toArray().filter(isChange);
-    const isDeleted = new Deletions(doc, '').test();
-    const shown = [...shownShapes(doc)].filter((shape) => !isDeleted(shape));
     Y.applyUpdate(doc, update);
     // Yjs takes any update for someone else's, and forgets its cached positions only after those.
     transaction.local = true;
@@ -33,10 +22,8 @@ export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array, kep
     dropHiddenShapes(transaction, version);
     dropDeletions(transaction, version);
     keepErased(doc, erased);
-    const swept = sweep(transaction, version, shown, keptAs);
-    keepPlacesOfTexts(doc, shapes, changes, swept);
-    for (const name of ['restored', 'restored-changes'])
-      doc.getArray(name).push(deletedFrom(transaction, name));
+    keepPlacesOfTexts(transaction, shapes);
+    for (const name of ['restored', 'restored-changes']) putBack(transaction, name, (entry) => [entry]);
     noteDistantCopies(transaction, version);
     noteRestore(transaction);
     // This page frees those that no shape needs, as after a deletion.
@@ -70,7 +57,10 @@ function dropHiddenShapes(transaction: Y.Transaction, version: Y.Doc): void {
 function dropDeletions(transaction: Y.Transaction, version: Y.Doc): void {
   for (const name of ['deletions', 'erased']) {
     const entries = transaction.doc.getArray(name);
-    dropCopies(transaction, name);
+    deleteItems(
+      transaction,
+      [...shownIn(entries)].filter(({ id }) => !transaction.beforeState.has(id.client)),
+    );
     const earlier = new Set(version.getArray(name).map((entry) => JSON.stringify(entry)));
     deleteWhere(
       entries,
@@ -86,52 +76,25 @@ function keepErased(doc: Y.Doc, before: unknown[]): void {
   if (lost.length > 0) doc.getArray('erased').push(lost);
 }
 
-/** Lists those of the shapes that no longer show, and leaves them only the changes that no version has. */
-function sweep(transaction: Y.Transaction, version: Y.Doc, shown: string[], keptAs?: VersionId): Set<string> {
-  const { doc, beforeState } = transaction;
-  const left = shownShapes(doc);
-  const swept = new Set(shown.filter((shape) => !left.has(shape)));
-  const earlier = deletedFrom(transaction, 'swept');
-  dropCopies(transaction, 'swept');
-  doc.getArray('swept').push(earlier);
-  noteSwept(doc, [...swept], keptAs);
-  const listed = new Set(doc.getArray('swept'));
-  for (const [, run] of runsOf(doc, (shape) => listed.has(shape) && !left.has(shape))) {
-    const [client, clock] = run;
-    if (beforeState.has(client) && clock >= Y.getState(version.store, client)) continue;
-    deleteItems(
-      transaction,
-      itemsIn(transaction, run).filter(({ parent }) => parent === doc.getArray('changes')),
-    );
-  }
-  return swept;
-}
-
-/**
- * Somebody may be typing in a text that the version lacks. Without words it does not show. Its earlier changes become
- * part of it, so that any later one wins.
- */
-function keepPlacesOfTexts(
-  doc: Y.Doc,
-  before: Map<string, unknown>,
-  changes: Change[],
-  swept: Set<string>,
-): void {
-  const [made, left] = [madeShapes(doc), new Set(doc.getArray('changes'))];
-  const gone = new Map<string, Change[]>();
-  for (const change of changes.filter((change) => !left.has(change)).sort(byRankOfChange))
-    if (!gone.get(change[0])?.push(change)) gone.set(change[0], [change]);
+/** Somebody may be typing in a text that the version lacks. Without words it does not show. */
+function keepPlacesOfTexts(transaction: Y.Transaction, before: Map<string, unknown>): void {
+  const [made, texts] = [madeShapes(transaction.doc), new Set<unknown>()];
   for (const [key, shape] of before) {
     const { id } = parseKey(key);
-    if (!isPlace(shape) || (made.has(id) && !swept.has(id))) continue;
-    const place = withChanges(shape as Properties, gone.get(id) ?? []);
-    doc.getMap('shapes').set(key, { ...withoutContent(place), originalText: '' });
+    if (made.has(id) || (shape as Properties | null)?.originalText !== '') continue;
+    transaction.doc.getMap('shapes').set(key, withoutContent(shape));
+    texts.add(id);
   }
+  putBack(transaction, 'changes', (change) =>
+    Array.isArray(change) && texts.has(change[0]) ? [change.with(1, withoutContent(change[1]))] : [],
+  );
 }
 
 /** Guests can read a place that is kept. */
-const withoutContent = (properties: Properties) =>
-  Object.fromEntries(Object.entries(properties).filter(([key]) => key !== 'link' && key !== 'customData'));
+const withoutContent = (properties: unknown) =>
+  Object.fromEntries(
+    Object.entries(properties ?? {}).filter(([key]) => key !== 'link' && key !== 'customData'),
+  );
 
 /** A copy among earlier copies cannot lie beside its original, and so does not name it. */
 function noteDistantCopies({ doc, changed, beforeState }: Y.Transaction, version: Y.Doc): void {
@@ -153,17 +116,12 @@ function noteDistantCopies({ doc, changed, beforeState }: Y.Transaction, version
   noteRestoredLetters(doc, pairs);
 }
 
-function dropCopies(transaction: Y.Transaction, name: string): void {
-  const items = [...shownIn(transaction.doc.getArray(name))];
-  const isCopy = ({ id }: Y.Item) => !transaction.beforeState.has(id.client);
-  deleteItems(transaction, items.filter(isCopy));
-}
-
-/** The entries of an array that the transaction has deleted. */
-function deletedFrom(transaction: Y.Transaction, name: string): unknown[] {
+/** Appends what is to be kept of each entry of an array that the transaction has deleted. */
+function putBack(transaction: Y.Transaction, name: string, keep: (entry: unknown) => unknown[]): void {
   const [array, deleted] = [transaction.doc.getArray(name), setOf(runsIn(transaction.deleteSet))];
   const entries: unknown[] = [];
   for (let item = array._start; item; item = item.right)
-    if (Y.isDeleted(deleted, item.id)) for (const entry of item.content.getContent()) entries.push(entry);
-  return entries;
+    if (Y.isDeleted(deleted, item.id))
+      for (const entry of item.content.getContent()) entries.push(...keep(entry));
+  if (entries.length > 0) array.push(entries);
 }

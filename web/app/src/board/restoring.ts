@@ -1,7 +1,7 @@
 import type { TessellateProvider, VersionId } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { type StoredImage, imagesIn, storeAgain } from '../whiteboard/images';
+import { type StoredImage, imagesIn } from '../whiteboard/images';
 import { filesOfShapes } from '../whiteboard/store';
 import { applyRestore } from './restoring-edit';
 
@@ -32,11 +32,7 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     });
     expectNoOutage();
     const images = storeDoomedImages(provider, version);
-    await provider.restoreVersionWith(
-      id,
-      (update) => applyRestore(provider.doc, version, update, keptAs),
-      keptAs,
-    );
+    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update), keptAs);
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
     for (const event of OUTAGE_EVENTS) provider.off(event, noteOutage);
@@ -47,10 +43,21 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
  * The board lists a file that no shape has until its deleter has freed it, which may arrive after the restore. So
  * whoever brings back a shape of such a file stores that anew.
  */
-function storeDoomedImages({ board, doc }: TessellateProvider, version: Y.Doc): Promise<StoredImage[]> {
+async function storeDoomedImages({ board, doc }: TessellateProvider, version: Y.Doc): Promise<StoredImage[]> {
   const [listed, used, wanted] = [imagesIn(doc), filesOfShapes(doc), filesOfShapes(version)];
   const doomed = [...imagesIn(version)].filter(
     ([file]) => wanted.has(file) && listed.has(file) && !used.has(file),
   );
-  return storeAgain(board, doomed);
+  const copies = doomed.map(async ([file, images]): Promise<StoredImage> => {
+    const read = async ({ attachment, mimeType }: StoredImage) => ({
+      mimeType,
+      bytes: await board.attachment(attachment),
+    });
+    const { mimeType, bytes } = await Promise.any(images.map(read));
+    return { file, mimeType, attachment: await board.addAttachment(bytes) };
+  });
+  // An image that cannot be had must not keep the rest from being restored.
+  return (await Promise.allSettled(copies)).flatMap((copy) =>
+    copy.status === 'fulfilled' ? copy.value : [],
+  );
 }

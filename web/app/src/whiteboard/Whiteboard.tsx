@@ -13,7 +13,6 @@ import { bindErasing } from './erasing';
 import { admitImage, bindImages, leaveOutPlaceholders } from './images';
 import { embeddedFiles, withoutPage } from './outside';
 import { bindPointer } from './pointer';
-import { bindRescuing } from './rescuing';
 import { ShapeBinding } from './shapes';
 import { bindUndo } from './undo';
 import { bindView } from './view';
@@ -57,7 +56,6 @@ export const Whiteboard = memo(function Whiteboard({
     const unbinds = [
       bindUndo(api, provider.doc, shapes),
       bindImages(api, provider, shapes.store, { onStoring: setStoringImage, onLoading }),
-      bindRescuing(provider, shapes.store),
       bindCutting(api, provider.doc),
       bindPointer(api),
       bindCursors(api, provider),

@@ -5,12 +5,21 @@
 import { restoredCopies } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { type Run, deleteItems, itemsIn, overlap, runOf, runsIn, shownIn } from '../letter-runs';
-import { copiesOf, noteCopies, noteUndone } from '../restored';
+import {
+  type Content,
+  type Run,
+  addItem,
+  deleteItems,
+  itemsIn,
+  overlap,
+  runOf,
+  runsIn,
+  shownIn,
+} from '../letter-runs';
+import { type Copied, copiesOf, noteCopies, noteUndone } from '../restored';
 import { RESTORING } from '../undo-history';
-import { type Part, putBack } from './kept';
-import { madeShapes, parseKey, shapesBroughtBack, shownShapes } from './made-shapes';
-import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
+import { keyForCopy, madeShapes, parseKey, shapesBroughtBack } from './made-shapes';
+import { copiedTextsIn, newCopyingClient, textOf, textsIn } from './texts';
 
 /**
  * `unrestored` shapes are hidden from nobody, since a further restore may bring them. Only their deleter goes by it.
@@ -18,7 +27,10 @@ import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
  */
 type Deletion = [deleter: string, ids: unknown[], unrestored?: unknown, client?: unknown];
 
-interface Kept extends Part {
+interface Kept {
+  shape: string;
+  id: Y.ID;
+  content: Y.Item['content'];
   /** A restore has brought the shape back, perhaps as it was earlier, so this waits for the Undo of these. */
   heldFor?: Step[] | undefined;
 }
@@ -155,14 +167,14 @@ export class Deletions {
     const back = this.kept.filter((kept) => !isHeld(kept) && !erased.has(kept.shape));
     if (taken.length + back.length === 0) return [];
     this.kept = this.kept.filter(isHeld);
-    const shown = back.some(({ heldFor }) => heldFor) ? shownShapes(this.doc) : undefined;
+    const shown = back.some(({ heldFor }) => heldFor) ? this.shownShapes() : undefined;
     return this.doc.transact((transaction) => {
       for (const [shape, run] of taken) {
         const items = itemsIn(transaction, run);
         for (const { id, content } of items) this.kept.push({ shape, id, content: content.copy() });
         deleteItems(transaction, items);
       }
-      const copies = back.map((kept) => ({ ...kept, ...putBack(transaction, this.client, kept) }));
+      const copies = back.map((kept) => ({ ...kept, ...this.putBack(transaction, kept) }));
       noteUndone(this.doc, copies);
       return copies.flatMap(({ shape, heldFor, redone, length }): Run[] =>
         heldFor && redone && !shown?.has(shape) ? [[redone.client, redone.clock, length]] : [],
@@ -190,6 +202,31 @@ export class Deletions {
       if (!deleted && !copiesOf(this.doc, [[first.client, first.clock, 1]]).some(isEntry))
         noteCopies(this.doc, [{ id: first, length: 1, redone: entry, content }]);
     }
+  }
+
+  /** Each letter or change goes just before its original, since others may have put theirs between any two. */
+  private putBack(transaction: Y.Transaction, { id, content }: Kept): Copied {
+    const redone = Y.createID(this.client, Y.getState(this.doc.store, this.client));
+    let length = 0;
+    for (const piece of piecesOf(content)) {
+      const original = Y.getItemCleanStart(transaction, Y.createID(id.client, id.clock + length));
+      const { origin, parent, parentSub: key } = original;
+      const isShape = key !== null && parent === this.doc.getMap('shapes');
+      // As if made along with the original, so that it comes after all that has been put before that since.
+      const after = origin && Y.getItemCleanEnd(transaction, this.doc.store, origin);
+      addItem(transaction, this.client, original, piece, after, isShape ? keyForCopy(key, original) : key);
+      length += piece.getLength();
+    }
+    return { id, length, redone, content };
+  }
+
+  /** The place of a text does not show without words. */
+  private shownShapes(): Set<string> {
+    const shown = [...madeShapes(this.doc)].filter(
+      ([id, shape]) =>
+        (shape as { originalText?: unknown } | null)?.originalText !== '' || textOf(this.doc, id).length > 0,
+    );
+    return new Set(shown.map(([id]) => id));
   }
 
   private stepOf([, ids]: Deletion): Step {
@@ -277,6 +314,12 @@ export function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape:
     if (isMeant(shape)) for (const item of shownIn(text)) found.push([shape, runOf(item)]);
   return found;
 }
+
+/** Yjs spoils a letter of two UTF-16 units if it is split between them. */
+const piecesOf = (content: Content): Content[] =>
+  content instanceof Y.ContentString
+    ? Array.from(content.str, (letter) => new Y.ContentString(letter))
+    : [content];
 
 const unrestoredIn = ([, , shapes]: Deletion): unknown[] => (Array.isArray(shapes) ? shapes : []);
 

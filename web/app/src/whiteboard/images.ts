@@ -263,21 +263,6 @@ export async function loadImage(board: Board, id: string, image: StoredImage): P
   return toFileData(id, new Blob([await board.attachment(image.attachment)], { type: image.mimeType }));
 }
 
-/** Makes a new attachment of each file. One that cannot be had is left out, and holds up no other. */
-export async function storeAgain(board: Board, files: [string, StoredImage[]][]): Promise<StoredImage[]> {
-  const read = async ({ attachment, mimeType }: StoredImage) => ({
-    mimeType,
-    bytes: await board.attachment(attachment),
-  });
-  const copies = files.map(async ([file, images]): Promise<StoredImage> => {
-    const { mimeType, bytes } = await Promise.any(images.map(read));
-    return { file, mimeType, attachment: await board.addAttachment(bytes) };
-  });
-  return (await Promise.allSettled(copies)).flatMap((copy) =>
-    copy.status === 'fulfilled' ? copy.value : [],
-  );
-}
-
 /** Gives Excalidraw a file before it looks at it, since it refuses one over 4 MB unless it has it already. */
 export async function admitImage(api: ExcalidrawImperativeAPI, file: File): Promise<string> {
   const image = await shrink(file);

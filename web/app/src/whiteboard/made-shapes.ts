@@ -3,8 +3,6 @@
 
 import type * as Y from 'yjs';
 
-import { textOf } from './texts';
-
 const COPY = /^restored\/(\d+)\/(.*)$/s;
 
 /** Of a shape's entries, the one with the highest rank counts. */
@@ -32,16 +30,6 @@ export function madeShapes(doc: Y.Doc): Map<string, unknown> {
     ranks.set(id, rank);
   }
   return shapes;
-}
-
-/** Whether this is the place of a text, whose words are kept apart. */
-export const isPlace = (shape: unknown): boolean =>
-  (shape as { originalText?: unknown } | null)?.originalText === '';
-
-/** The place of a text does not show without words. Hidden shapes are included. */
-export function shownShapes(doc: Y.Doc): Set<string> {
-  const shown = [...madeShapes(doc)].filter(([id, shape]) => !isPlace(shape) || textOf(doc, id).length > 0);
-  return new Set(shown.map(([id]) => id));
 }
 
 /** The ids of those that an Undo has copied. */

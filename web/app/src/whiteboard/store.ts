@@ -9,11 +9,10 @@ import { type Run, runOf, runsIn, setOf, without } from '../letter-runs';
 import { RESTORING, UndoHistory } from '../undo-history';
 import { Deletions } from './deletions';
 import { madeShapes, parseKey } from './made-shapes';
-import { Swept } from './swept';
 import { copyOldText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
-export type Change = [id: string, properties: Properties, ...rank: unknown[]];
+type Change = [id: string, properties: Properties, ...rank: unknown[]];
 type Rank = [placed: number, carried: number];
 /** By property. */
 export type Ranks = Map<string, Rank>;
@@ -49,7 +48,6 @@ const UNRANKED: Rank = [0, 0];
 export class ShapeStore {
   /** Tracks only this store's writes. */
   readonly history: UndoHistory;
-  readonly swept: Swept;
   private readonly shapes: Y.Map<unknown>;
   private readonly changes: Y.Array<unknown>;
   private readonly deletions: Deletions;
@@ -68,7 +66,6 @@ export class ShapeStore {
     this.shapes = doc.getMap('shapes');
     this.changes = doc.getArray('changes');
     this.deletions = new Deletions(doc, name);
-    this.swept = new Swept(doc, () => this.deletions.test());
     this.history = new UndoHistory([this.shapes, this.changes, this.deletions.entries], {
       trackedOrigins: new Set([this]),
       captureTimeout: Infinity,
@@ -92,8 +89,6 @@ export class ShapeStore {
     for (const type of [this.shapes, this.changes, this.deletions.entries]) type.observe(onChange);
     this.deletions.entries.observe(this.noteDeletion);
     doc.on('beforeObserverCalls', this.deletions.heedRestore);
-    doc.on('beforeObserverCalls', this.swept.heed);
-    doc.on('beforeTransaction', this.leaveSweptAlone);
     doc.on('afterAllTransactions', this.settleOwn);
   }
 
@@ -114,9 +109,10 @@ export class ShapeStore {
       if (cached?.parts.length === parts.length && parts.every((part, at) => part === cached.parts[at])) {
         this.cache.set(id, cached);
       } else {
-        const shape = withChanges(made, changes.sort(byRankOfChange));
-        if (words !== null) shape.originalText = words;
-        this.cache.set(id, { parts, changes, shape });
+        changes.sort((a, b) => byRank(rankOf(a), rankOf(b)));
+        const layers = [made, ...changes.map(([, properties]) => properties)];
+        if (words !== null) layers.push({ originalText: words });
+        this.cache.set(id, { parts, changes, shape: Object.fromEntries(layers.flatMap(Object.entries)) });
       }
     }
     return new Map([...this.cache].map(([id, { shape }]) => [id, shape]));
@@ -142,7 +138,7 @@ export class ShapeStore {
           if (!after) this.unmake(id);
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
-        } else if (made.has(id) || isDeleted(id) || this.swept.has(id)) {
+        } else if (made.has(id) || isDeleted(id)) {
           // By the clock, so that the later of two placings wins however long either drag was.
           const raised = Math.max(Date.now(), ...[...ranks.values()].flat().map((time) => time + 1));
           const written: Ranks = new Map();
@@ -222,21 +218,9 @@ export class ShapeStore {
       type.unobserve(this.onChange);
     this.deletions.entries.unobserve(this.noteDeletion);
     this.doc.off('beforeObserverCalls', this.deletions.heedRestore);
-    this.doc.off('beforeObserverCalls', this.swept.heed);
-    this.doc.off('beforeTransaction', this.leaveSweptAlone);
     this.doc.off('afterAllTransactions', this.settleOwn);
     this.history.destroy();
   }
-
-  /** A change that Undo or Redo put back would pass for work that the restore has missed. */
-  private readonly leaveSweptAlone = (transaction: Y.Transaction) => {
-    const { history } = this;
-    if (transaction.origin !== history || !(history.undoing || history.redoing)) return;
-    const step = (history.undoing ? history.undoStack : history.redoStack).at(-1);
-    if (!step || history.restores.has(step)) return;
-    const runs = runsIn(step.deletions);
-    step.deletions = setOf(this.swept.changesIn(transaction, runs).reduce(without, runs));
-  };
 
   private readonly noteDeletion = (_: unknown, transaction: Y.Transaction) => {
     const origin: unknown = transaction.origin;
@@ -306,12 +290,6 @@ const isRanked = (change: Change): boolean => rankOf(change).some(Boolean);
 
 const byRank = (a: Rank, b: Rank): number => a[0] - b[0] || a[1] - b[1];
 
-export const byRankOfChange = (a: Change, b: Change): number => byRank(rankOf(a), rankOf(b));
-
-/** The later change wins. */
-export const withChanges = (made: Properties, changes: Change[]): Properties =>
-  Object.fromEntries([made, ...changes.map(([, properties]) => properties)].flatMap(Object.entries));
-
 /** The rest of a bend's name sorts it between its neighbours. */
 export const BEND = 'bend/';
 
@@ -324,7 +302,7 @@ export const isSame = (a: unknown, b: unknown): boolean =>
 
 const isObject = (value: unknown): value is Properties => typeof value === 'object' && value !== null;
 
-export const isChange = (value: unknown): value is Change =>
+const isChange = (value: unknown): value is Change =>
   Array.isArray(value) && typeof value[0] === 'string' && isObject(value[1]);
 
 /** The ids of the files that shapes have, hidden ones included. */
