@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use tessellate_wire::Time;
 
-use crate::timers::{
-    LATE, LONGEST_TICK, PAUSE, SHORT_WAIT, SLOW_WAIT, STARVED_AFTER, STARVED_FOR, WIDEST_SPACING,
-};
+use crate::timers::{LATE, PAUSE, SHORT_WAIT, SLOW_WAIT, STARVED_AFTER, STARVED_FOR, WIDEST_SPACING};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
@@ -114,7 +112,7 @@ impl Pressure {
         self.wait = standing.min(PAUSE).max(self.wait - self.wait / EASING_TICKS);
         self.strain = live.max(requests).min(MOST_STRAIN).max(self.strain - 2 * self.strain / EASING_TICKS);
 
-        let weight = span.min(LONGEST_TICK).div_duration_f32(COMPARED_OVER);
+        let weight = span.min(COMPARED_OVER / 3).div_duration_f32(COMPARED_OVER);
         for (usual, strain) in self.usual.iter_mut().zip([live.max(requests), others.unwrap_or(MOST_STRAIN)])
         {
             *usual = usual.mul_f32(1.0 - weight) + strain.min(MOST_STRAIN).mul_f32(weight);
