@@ -35,6 +35,15 @@ All 20 nodes called themselves slow, 3 to 35 times each. We took back four thing
 | Requests that waited sent devices away by themselves. | About half of a sample of the warnings had a live wait under 45 ms. Each move adds requests elsewhere. | They count from a live wait of 50 ms. |
 | The door halved with each 12.5 ms, down to 4 a second. | Inferred: a node has about 90 new connections a second in the calm, and one fit or a wait of 0.6 s in the lobby allowed fewer. | 25 ms, and 260 a second at 13,000 sessions. The collapse had 1,567. |
 
+That cost some of the gain on one machine. These are single runs of seed 1 after the four changes, at a load average of 50 to 100.
+
+| Script | Result | Verdict |
+|---|---|---|
+| The tail | A seen excess p99 of 0.97 s against 0.08 in the calm, a longest stall of 3.4 s, and a catch-up p99 of 4.4 s. The slow nodes said so for only 60 to 70% of the time, so devices came back. | **Fails** the limits of 3 s |
+| The collapse | 40 to 60 s after the fault a node took 16 records and 8 connections a second, with four peers up. The seen excess p99 was 22.2 s. | Passes |
+
+The next things to try are a lower bound than 100 ms, now that it is an average, and ending the slow state by that average too.
+
 **Unless they say otherwise, the figures below are of that first version.**
 
 ## On the real programs
