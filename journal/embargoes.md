@@ -105,6 +105,7 @@ A wait of about one sitting leaves next to nothing to prepare, for no more snaps
 
 ## What is still open
 
+- An embargo ends once every member is under one, since the boards would otherwise be lost. So a newcomer gets deleted content if an admin that has not heard of its embargo promotes it, and all earlier members go.
 - An admin that has been connected all along hears of an abandoned embargo only with the next epoch. So its second add of that user can end a moment before the boards are readable. A device of 0.7 never hears of it.
 - The add ends once two relays have its lift. If both fail before a third has it, the newcomer waits for one of them or for an admin.
 - Only admins lift. An editor could do so for a board with nothing deleted.

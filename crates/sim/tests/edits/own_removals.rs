@@ -192,6 +192,17 @@ fn edits_go_on_while_a_cell_that_the_removal_needs_has_no_majority() {
     }
 }
 
+/// A known issue: the device begins to ask the cell for witnesses only once work waits.
+#[test]
+#[should_panic(expected = "the first edit waits")]
+fn the_first_edit_is_prompt_while_a_cell_that_the_removal_needs_has_no_majority() {
+    let (mut world, [ann, _, phone], groups) = in_two_cells(0);
+    take_majority(&mut world, groups[0], 0);
+    revoke(&mut world, ann, phone);
+    let edit = world.set(ann, groups[1], "key", "1");
+    assert!(world.run_within(Duration::from_secs(3), |world| world.is_saved(edit)), "the first edit waits");
+}
+
 #[test]
 fn a_removed_user_gets_nothing_while_only_another_cell_has_no_majority() {
     for seed in 0..5 {

@@ -21,7 +21,9 @@ use super::renewing::{SECRET, has_read_secret, type_and_delete, withhold_records
 use super::{ask_for_snapshot, notice_from, notices_from, parse_notice, write};
 use crate::liars::tell_in;
 use crate::trimmed::newcomers::pry;
-use crate::{add_member, await_key, cut_from_peers, meter, move_to, pin, request_from, subscribed_by, team};
+use crate::{
+    add_member, await_key, cut_from_peers, meter, move_to, pin, relay_of, request_from, subscribed_by, team,
+};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -477,6 +479,75 @@ fn a_promoted_user_gets_no_board_while_another_member_is_left_and_loses_none_aft
     world.commit(guest, group, Change::Remove { user: world.user(bea) });
     world.open(guest, group);
     await_key(&mut world, guest, group, "note");
+}
+
+/// A known issue: an embargo ends once every member is under one.
+#[test]
+#[should_panic(expected = "the guest has deleted content")]
+fn a_user_who_is_promoted_under_an_embargo_gets_no_deleted_content_once_all_others_have_gone() {
+    let mut world = world(19);
+    let ([ann], group) = team(&mut world);
+    let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.run_for(ms(1_000));
+    world.commit(bea, group, Change::SetRole { user: world.user(guest), role: Role::Admin });
+    world.kill(bea);
+    world.run_for(ms(2_000));
+    for member in [ann, bea] {
+        world.commit(guest, group, Change::Remove { user: world.user(member) });
+    }
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group), "the guest has deleted content");
+}
+
+/// A known issue: an admin that stays connected hears of an abandoned embargo only with the next epoch.
+#[test]
+#[should_panic(expected = "the guest reads nothing")]
+fn a_user_can_read_once_a_second_admins_add_of_it_has_ended() {
+    let mut world = world(20);
+    let ([ann], group) = team(&mut world);
+    let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.run_for(ms(1_000));
+    let change = ask_to_add(&mut world, bea, group, guest, Role::Editor);
+    // “Already a member” also tells the admin that nothing is left to do.
+    _ = world.await_outcome(bea, change);
+    world.kill(bea);
+    world.open(guest, group);
+    world.run_for(MINUTE);
+    assert!(world.board(guest, group).contains_key("note"), "the guest reads nothing");
+}
+
+/// A known issue: the add ends when its lift is saved, which takes only two relays.
+#[test]
+#[should_panic(expected = "the guest reads nothing")]
+fn a_user_whose_add_has_ended_can_read_with_any_two_relays_down() {
+    let mut world = world(21);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    let (guest, change) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    move_to(&mut world, guest, relay(3));
+    let lifts = meter(&mut world, lifts_from(ann));
+    world.start(ann);
+    world.run_until("the lift is on its way", |_| lifts.get() > 0);
+    let own = relay_of(&world, ann).unwrap();
+    let mut others = Vec::from_iter(own.others());
+    let pair = [own, others.remove(0)];
+    for other in others {
+        world.cut(ann, other);
+        pair.into_iter().for_each(|relay| world.cut(relay, other));
+    }
+    if !world.run_within(ms(10_000), |world| world.outcome(ann, change).is_some()) {
+        world.heal();
+    }
+    world.await_outcome(ann, change).unwrap();
+    world.kill(ann);
+    pair.into_iter().for_each(|relay| world.kill(relay));
+    world.open(guest, group);
+    world.run_for(MINUTE);
+    assert!(world.board(guest, group).contains_key("note"), "the guest reads nothing");
 }
 
 #[test]
