@@ -100,6 +100,7 @@ With one node at a fifth or a tenth, p99 is 120 to 160 from 2 s on, against 40 i
 | Spend the budget at the accept | That tester showed that a balancer's health checks, and callers that are no listed ingress, then spend it too. It is spent at the first byte. |
 | A first step as large as the wait | The same tester's two pauses in a row sent 56% of the devices away. The first step is now a sixteenth. |
 | Compare the strains of the moment | That tester ran five equal nodes on a noisy machine. Each called itself slow 15 to 22 times in two minutes, 60% of the devices were away against 20% on 0.7, and a calm p99 was 2.3 times as long. Both sides are now averaged over 3 s, which delays the first step by 1.4 s. |
+| [Send devices away only from a starved node](stepping-back-by-the-wait/only-if-starved.patch) | A crossover on rented machines showed no clear gain, for a form in which only dropped batches starve a node. In the simulator that form stalled editors for 4 s in place of under 3 while relays restarted beside three starved ones. The patch also starves a node from a strain of 150 ms, which mends that. It is shorter code, and was not run on real programs. With it, `such_a_machine_says_that_it_is_slow` no longer fails as expected. |
 | Send whole boards away | Not built. A session that waits for its subscription is in no board's audience yet, and it suffers most. |
 | Keep briefings across any flap | Not built. A node that was really silent may have missed a removal that its peers released without it. It now asks again only after more than 1.2 s plus the peer's lateness. Peers wait twice that 1.2 s, plus theirs. |
 | A socket for heartbeats | Not built. It needs a second port at every operator. |
