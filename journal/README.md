@@ -24,6 +24,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Everything stored is a record in a topic](one-record-mechanism.md)
 - [A lock and one task, and calls that never wait](sdk-shape.md)
 - [Where the device runs in a browser](browser-worker.md)
+- [Splitting the relay and the device into nine crates](moving-the-files.md)
 
 ## Edits and receipts
 
@@ -39,6 +40,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Finding what a relay has missed](repair-feed.md)
 - [A relay that returns to find its log trimmed away](trimmed-past-a-signer.md)
 - [One ledger of work that is not yet safe](ledger-of-unsafe-work.md)
+- [Should an unsynced `board set` yield?](an-unsynced-set-yields.md)
 
 ## Boards and snapshots
 
@@ -74,6 +76,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Presenting a snapshot, so that secrecy fails closed](presenting-snapshots.md)
 - [What a version holds, and what ends it](what-a-version-holds.md)
 - [Holding a link's guests](holding-a-links-guests.md)
+- [Embargoes: an add that waits for no snapshot](embargoes.md)
 
 ## Consensus
 
@@ -131,6 +134,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Less work in a failover, and two neighbours to share it](spreading-a-failover.md)
 - [Owners recover by themselves](owners-recover-by-themselves.md)
 - [The stalls that were known at 0.6.0](stalls-of-0.6.md)
+- [Stepping back by the wait](stepping-back-by-the-wait.md)
+- [Reactions that make less work than they save](cheap-reactions.md)
 
 ## Failures, before the chooser and flow control
 
@@ -161,6 +166,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Gathering the votes of shards that move too fast](gathering-votes.md)
 - [Health comes from what a node can do](health-from-what-a-node-can-do.md)
 - [Asking the relays for the newest federation](asking-for-the-newest-federation.md)
+- [A store far larger than memory](a-large-store.md)
 
 ## Cost and latency
 
@@ -192,6 +198,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Where the time goes: the whole peak on 0.7](the-whole-peak-on-0.7.md)
 - [Trunks at the peak](trunks-at-the-peak.md)
 - [What a turn each millisecond costs](a-turn-each-millisecond.md)
+- [Closing the cells](closing-the-cells.md)
+- [The lane: what a node does for one edit, cursor or copy](the-lane.md)
+- [An eighth of the peak, with health by the wait and closed cells](an-eighth-of-the-peak-on-0.8.md)
 
 ## The app and the package
 
@@ -211,6 +220,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Attachments stream](streaming-attachments.md)
 - [Restoring inside editors, and twice at once](restoring-inside-editors.md)
 - [Restores that name their originals](restores-that-name-their-originals.md)
+- [Changes to a shape that a restore takes off](changes-during-a-restore.md)
+- [Restores that take turns](restoring-in-turn.md)
 
 ## Testing
 
@@ -240,6 +251,13 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [The last testers of 0.7](last-testers-of-0.7.md)
 - [The final testers of 0.7](final-testers-of-0.7.md)
 - [What became of the narrowed promises and checks](what-became-of-the-narrowings.md)
+- [CI in lanes](ci-in-lanes.md)
+- [Separate generators in the simulator](separate-generators.md)
+- [Slow nodes and reordered trunks in the lab](slow-nodes-in-the-lab.md)
+- [Valid runs, and true figures for changes](valid-runs.md)
+- [Late or lost](late-or-lost.md)
+- [Where a run's time goes](where-a-runs-time-goes.md)
+- [The changed tests of 0.8](changed-tests-of-0.8.md)
 
 ## Trials with their code
 

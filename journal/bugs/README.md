@@ -361,6 +361,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [`group remove` exited with 0 and left the invite links open](clients-remove-exits-0-links-open.md)
 - [Members went on sealing with the old key for up to 10 s after a removal](old-key-used-after-a-removal.md)
 - [Of two devices that revoked each other, one kept its seat](member-disputed-revocation-keeps-seat.md)
+- [A removed user read what its remover wrote afterwards](removed-user-reads-removers-next-edit.md)
 
 ## Keys and members
 
@@ -684,6 +685,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A subdocument never became synced after its provider was replaced](replaced-provider-hangs-whensynced.md)
 - [A closed client's provider hid that a subdocument's edits were unsaved](closed-provider-hides-stranded-edits.md)
 - [A preloaded document was called saved too soon, or never](borrowed-content-state.md)
+- [A document that had typed 2^31 letters could save nothing more](long-lived-document-is-refused-for-good.md)
 
 ## The whiteboard app
 
@@ -763,3 +765,4 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [Two scripts passed by the luck of their seeds](two-scripts-passed-by-luck.md)
 - [Merged fixes failed five tests](merged-fixes-fail-five-tests.md)
 - [A test of a thief's inbox failed once in CI](thiefs-one-fetch-gets-no-answer.md)
+- [The lab again reported saved edits as missing at light guests](lab-light-guest-misses-edits.md)
