@@ -15,17 +15,17 @@ A whole run took 55 minutes on 32 cores, in six stages that each waited for thei
 **Cores or priorities.** The first plan gave each lane its own cores. But the simulator needs about 8,000 core-seconds and has no clock to miss, while the browsers and real nodes are timed and often idle.
 So the simulator runs at the lowest priority on all cores. Linux compares priorities only within a session, so the lanes must stay in one.
 
-## The first run
+## Two runs
 
-It shared the machine with eight other checkouts that were building and testing, and its dependencies were built already.
+Both had their dependencies built already, and shared the machine with other checkouts that were building and testing.
 
-| Step | Seconds |
-|---|---|
-| Builds | 329 |
-| Web | 757 |
-| Real processes: tests, buckets, audit, upgrade | 342, 36, 100, 101 |
-| Simulator: as written, and founded alone | 726, 335 |
-| All | 1,404 |
+| Seconds | Beside eight checkouts | Beside two |
+|---|---|---|
+| Builds | 329 | 201 |
+| Web | 757 | 556 |
+| Real processes: tests, buckets, audit, upgrade | 342, 36, 100, 101 | 237, 32, 96, 99 |
+| Simulator: as written, and founded alone | 726, 335 | 422, 237 |
+| All | 1,404 | 890 |
 
 A model reviewer compared the old and new scripts, and made each of 25 steps fail to see that the run does.
 
@@ -33,3 +33,4 @@ A model reviewer compared the old and new scripts, and made each of 25 steps fai
 
 - Bash forgets the status of a job that ended long ago, so three web files that had passed were called failed. A lane now leaves a file when it passes.
 - Two of about 330 test clusters lost a port between finding it free and starting a node. We did not find who took it, and other checkouts were starting clusters too. The harness now lays such a cluster out once more.
+- Each change had been tested by its own whole run of the simulator, which took 25 minutes on a shared machine. Merging first and running once on all cores took seven.

@@ -40,3 +40,8 @@ The same mistake ran the other way: a gateway whose own cell was cut off let wor
 **Limits.** The first edit waits about 10 s. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
 
 **What failed.** We first counted a call only if the device was still at the relay that took it. Edits then stopped for over 15 s in a script, probably because a device keeps leaving relays whose owner is down.
+
+## The simulator's check
+
+Four seeds of overlapping moves then failed the check. In the two that we traced, the gateway named five relays while the device's calls in the group's own cell got no majority's answer, so its edits went out as designed.
+The check had excused only a device that was told of three owners being down, and then for the whole removal. It now excuses one whose last three calls lack a majority's answer, and no other.
