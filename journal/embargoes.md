@@ -102,12 +102,15 @@ A wait of about one sitting leaves next to nothing to prepare, for no more snaps
 - A sole writer was not asked to confirm its own presentation, since the question came before the snapshot was listed. Until now the newcomer was no writer yet at that moment. It cost 3 s on every board.
 - A model tester found a leak in the first version. The add overtook its own device's unsaved deletion, and another admin took over with the secret as live content.
 - It also ended an embargo by promoting the newcomer from a second device and leaving. The embargo then ended when no other *admin* was left. Now any other member keeps it, and an admin that connects lifts it first.
+- Relays took turns at asking another admin, after 3 to 5 s, so that admins would race less. But a newcomer leaves its relay after about 5 s, and its wait then counts from zero, so the last relay in the order might never ask.
+  The takeover's script failed with 21 of 32 other seeds, and with none once every relay asked after 3 s. The cost is that admins at different relays now begin together, which was not measured.
 
 ## What is still open
 
 - An embargo ends once every member is under one, since the boards would otherwise be lost. So a newcomer gets deleted content if an admin that has not heard of its embargo promotes it, and all earlier members go.
 - An admin that has been connected all along hears of an abandoned embargo only with the next epoch. So its second add of that user can end a moment before the boards are readable. A device of 0.7 never hears of it.
 - The add ends once two relays have its lift. If both fail before a third has it, the newcomer waits for one of them or for an admin.
+- A takeover needs about 9 s: 3 to 4.5 until an admin is asked, and 3 more for a confirmation that the vanished sharer cannot give.
 - Only admins lift. An editor could do so for a board with nothing deleted.
 - A writer that makes up a confirmation during the share itself can inflate the lift's number. Newcomers then cannot read under later snapshots to undo them. One that is made up earlier is forgotten.
 - A large space still takes 30 ms a board, four at a time.

@@ -9,7 +9,6 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Refusal, Time, Topic, UserId};
 
-use super::snapshot_questions::rank;
 use crate::epochs::Caller;
 use crate::owner::Owner;
 use crate::owner::serving::audiences::Seat;
@@ -88,15 +87,14 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
-    /// Asks the device that is at work on it, if that is here. Other admins would only race it, so they are asked late,
-    /// and at each relay in turn.
+    /// Asks the device that is at work on it, if that is here. Other admins would only race it, so they are asked late.
+    /// Relays take no turns at that: the user's device soon leaves its relay, and its wait then counts from zero.
     pub(in crate::owner) fn ask_for_lift(&mut self, board: BoardId, user: UserId, waited_ms: u32) {
         if !self.cx.owns(board.shard()) {
             return;
         }
         let Some(embargo) = self.embargoes_on(board).into_iter().find(|it| it.user == user) else { return };
-        let is_late = Duration::from_millis(waited_ms.into())
-            >= LIFT_WITHIN + LIFT_ASKED_EVERY / 2 * rank(self, board) as u32;
+        let is_late = Duration::from_millis(waited_ms.into()) >= LIFT_WITHIN;
         let listeners = self.audiences.group_listeners(board.group).into_iter();
         let present = listeners.filter(|(_, seat)| *seat != Seat::Waiting).map(|(caller, _)| caller);
         let (sharers, mut others): (Vec<_>, Vec<_>) = present.partition(|it| it.device == embargo.sharer);

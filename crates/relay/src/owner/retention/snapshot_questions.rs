@@ -386,7 +386,7 @@ fn record_weight(shared: &mut Shared<impl Store>, board: BoardId) -> u64 {
 }
 
 /// Relays wait for different lengths, so that usually only one of them asks.
-pub(super) fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
+fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
     (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31] ^ board.key.0[15])) % RELAYS as u64
 }
 
