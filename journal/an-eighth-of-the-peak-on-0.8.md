@@ -1,6 +1,6 @@
 # An eighth of the peak, with health by the wait and closed cells
 
-**The main number has not improved.** The first merged version was far worse than 0.7 at this size. After its repairs, nodes equal 0.7's on decent machines, at a p99 of about 400 ms, and a cell with three slow machines still takes 3 to 4 s.
+**The main number has not improved.** The first merged version was far worse than 0.7 at this size. After its repairs, one run on decent machines matched one of 0.7's nodes, at a p99 of about 400 ms, and a cell with three slow machines still takes 3 to 4 s.
 Every run here was void, since the lab's own machines made 1% of edits 100 ms late or more. None lost a board.
 
 ## The question
@@ -38,7 +38,7 @@ All 20 nodes called themselves slow at some time, and sessions began twice as of
 The eighth was far worse than 0.7's. Is that the nodes, their turns of 2 ms, or the devices? One machine could not tell, since its own load hid the difference. Three federations of a sixteenth each play the same load side by side.
 
 Each had ten machines for nodes and ten for devices, and played [the small and medium teams](an-eighth-of-the-peak-on-0.8/part.toml) with `--scale 0.0625 --nodes 2 --seed 84`. The devices were always of 0.8.
-Two more rounds on the same three sets of machines then asked whether the repairs sufficed, and whether sending devices away helps at all. [All tables](an-eighth-of-the-peak-on-0.8/sixteenths.md) are beside this entry.
+Two more rounds on the same three sets of machines then asked whether the repairs sufficed, and whether sending devices away helps at all. [Their tables](an-eighth-of-the-peak-on-0.8/sixteenths.md) are beside this entry, and the counts below come from their reports.
 
 | Set | Nodes | Cores stolen from the median and worst node | Seen when calm: median, p99 | p99 at a kill | Sessions begun in 45 s | False alarms | µs an edit |
 |---|---|---|---|---|---|---|---|
@@ -54,14 +54,14 @@ Two more rounds on the same three sets of machines then asked whether the repair
 
 False alarms are `Unheard` messages to devices while no node was down. Each row is one run. One had two late boards, and the others no violation.
 
-- **The machines decide more than the build.** Set B's two runs of one build differ more than two builds did there.
+- **The machines decide more than the build.** Set B's two runs of one build differ more than two builds did there. Their turns differed too, but so did the stolen time.
 - **Wrong guess:** after the first round we blamed the nodes, and after the second the sending away. But 0.7's nodes had drawn the best machines, and swapping the two variants between A and C showed no clear gain. So sending away stays, and [the other design](stepping-back-by-the-wait/only-if-starved.patch) is a patch.
   Nodes of 0.7 never ran on A or C, so **nothing here shows that 0.8 is as good as 0.7 on bad machines.**
 - **Moves go with false alarms.** Every run in which the worst node lost over 1.5 cores had 22,000 or more, and three to ten times the sessions. A host's stall of 150 ms moves all of a node's devices, at two handshakes each.
-- **A floor of 400 ms has appeared,** where 0.7's eighth had 109. It is the same with 0.7's nodes, and 77 to 80% of it is charged to the author's node. So it lies in 0.8's devices, in the lab's changes, or in workers that were late by over 100 ms. It is not traced.
+- **No run came under 400 ms,** where 0.7's eighth had 109, although the median worker of the two best had 145 and 163. It is the same with 0.7's nodes, and 77 to 80% of it is charged to the author's node. So it lies in 0.8's devices, in the lab's changes, or in workers that were late by over 100 ms. It is not traced.
 
 ## What to do next
 
-1. Trace that floor, with 0.7's devices beside 0.8's and more machines for workers, so that the runs are valid.
+1. Trace those 400 ms, with 0.7's devices beside 0.8's and more machines for workers, so that the runs are valid.
 2. Let a device that hears an alarm ask its standby too, and stay until the node is really gone.
 3. Compare builds only in turn on the same machines, and swap them at least once. A sixteenth costs about 8 core-hours a run.
