@@ -34,3 +34,4 @@ A model reviewer compared the old and new scripts, and made each of 25 steps fai
 - Bash forgets the status of a job that ended long ago, so three web files that had passed were called failed. A lane now leaves a file when it passes.
 - Two of about 330 test clusters lost a port between finding it free and starting a node. We did not find who took it, and other checkouts were starting clusters too. The harness now lays such a cluster out once more.
 - Each change had been tested by its own whole run of the simulator, which took 25 minutes on a shared machine. Merging first and running once on all cores took seven.
+- `screens.test.ts` failed in two of three whole runs, in two different tests, and passed each time that it ran by itself. Both failures look as if the page still had work waiting after a reload. We did not trace that, or try 0.7 under the same load. The file is unchanged, and now runs after the lanes.
