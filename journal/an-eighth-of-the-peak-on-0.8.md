@@ -60,8 +60,23 @@ False alarms are `Unheard` messages to devices while no node was down. Each row 
 - **Moves go with false alarms.** Every run in which the worst node lost over 1.5 cores had 22,000 or more, and three to ten times the sessions. A host's stall of 150 ms moves all of a node's devices, at two handshakes each.
 - **No run came under 400 ms,** where 0.7's eighth had 109, although the median worker of the two best had 145 and 163. It is the same with 0.7's nodes, and 77 to 80% of it is charged to the author's node. So it lies in 0.8's devices, in the lab's changes, or in workers that were late by over 100 ms. It is not traced.
 
+## On one quiet machine
+
+`workday --time-scale 0.5` then ran on 32 quiet cores, in turn with 0.7.0, with fresh seeds. No run was void or had a violation.
+
+| | 1bf4b821 | fe2d9f39 |
+|---|---|---|
+| Seen at p99, ms | 46, 45, 45 | **124, 52, 141** |
+| Saved at p99, ms | 60, 65, 56 | 116, 61, 68 |
+| Dials | 13,610, 14,994, 13,916 | 16,863, 14,928, 17,333 |
+| µs an edit | 359, 351, 346 | 333, 330, 332 |
+| Bytes an edit, to devices and on trunks | 4,090, 3,942, 3,927 | 3,797, 3,766, 3,782 |
+| Memory, MiB | 2,596, 2,634, 2,571 | 2,726, 2,661, 2,660 |
+
+An edit costs 5% less, and **the slowest 1% is up to three times as slow.** The two bad runs have the most dials. So a longer tail shows with one node a relay and no slow machine, and can be traced without many machines.
+
 ## What to do next
 
-1. Trace those 400 ms, with 0.7's devices beside 0.8's and more machines for workers, so that the runs are valid.
+1. Trace the tail on one quiet machine, by `tessellate-lab table` and `--node-lab`. Then give workers more machines, so that large runs are valid.
 2. Let a device that hears an alarm ask its standby too, and stay until the node is really gone.
 3. Compare builds only in turn on the same machines, and swap them at least once. A sixteenth costs about 8 core-hours a run.

@@ -27,6 +27,8 @@ Both had their dependencies built already, and shared the machine with other che
 | Simulator: as written, and founded alone | 726, 335 | 422, 237 |
 | All | 1,404 | 890 |
 
+From a fresh clone on a nearly quiet machine, all took 879 s, of which 252 were builds. The file that has since been moved after the lanes adds a minute.
+
 A model reviewer compared the old and new scripts, and made each of 25 steps fail to see that the run does.
 
 ## What went wrong
