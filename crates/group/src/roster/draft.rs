@@ -129,6 +129,9 @@ impl<'a> Draft<'a> {
         if rules >= 5 && before.fifth().is_none() {
             draft.take_up_fifth(before.epochs == 0);
         }
+        if rules >= 6 && !before.is_on_sixth() {
+            draft.take_up_sixth();
+        }
         if rules >= 3 && before.oldest_rules() < 3 {
             draft.mark_lacking(previous);
         }
@@ -141,6 +144,7 @@ impl<'a> Draft<'a> {
                 require(founder.verify() == Some(committer), "the founder's credential is wrong")?;
                 draft.seat_founder(committer, founder);
                 for action in actions {
+                    require(action.first_rules() <= rules, "the first epoch needs newer rules")?;
                     // There is no intent to report a refusal for: the founder reads the roster.
                     let _ = draft.apply(committer, 0, action);
                 }
@@ -163,6 +167,7 @@ impl<'a> Draft<'a> {
             intent.group() == self.before.group && self.before.progress(intent) == Progress::Waiting;
         let key = (intent.epoch(), intent.id());
         require(is_waiting && !self.roster.decided.contains_key(&key), "the intent is not waiting")?;
+        require(intent.action().first_rules() <= self.rules, "the intent needs newer rules")?;
         let intent_bytes = self.intent_bytes + intent.record().len();
         require(
             self.outcomes.len() < MAX_INTENTS_PER_EPOCH && intent_bytes <= MAX_INTENT_BYTES_PER_EPOCH,

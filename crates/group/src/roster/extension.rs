@@ -22,6 +22,14 @@ pub(crate) struct Standing {
     /// `None` until its first under version 4.
     pub fourth: Option<Box<Fourth>>,
     pub fifth: Option<Box<Fifth>>,
+    pub sixth: Option<Box<Sixth>>,
+}
+
+/// What version 6 has added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sixth {
+    /// The group's first epoch under these rules or later ones.
+    pub since: u64,
 }
 
 /// What version 5 has added.
@@ -80,16 +88,20 @@ enum Encoded {
     Extended { is_deleted: bool, extension: Extension },
     Fourth { is_deleted: bool, extension: Extension, fourth: Box<Fourth> },
     Fifth { is_deleted: bool, extension: Extension, fourth: Box<Fourth>, fifth: Box<Fifth> },
+    Sixth(bool, Extension, Box<Fourth>, Box<Fifth>, Box<Sixth>),
 }
 
 impl From<Standing> for Encoded {
-    fn from(Standing { is_deleted, extension, fourth, fifth }: Standing) -> Encoded {
-        match (extension, fourth, fifth) {
-            (Some(extension), Some(fourth), Some(fifth)) => {
+    fn from(Standing { is_deleted, extension, fourth, fifth, sixth }: Standing) -> Encoded {
+        match (extension, fourth, fifth, sixth) {
+            (Some(extension), Some(fourth), Some(fifth), Some(sixth)) => {
+                Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth)
+            }
+            (Some(extension), Some(fourth), Some(fifth), None) => {
                 Encoded::Fifth { is_deleted, extension, fourth, fifth }
             }
-            (Some(extension), Some(fourth), None) => Encoded::Fourth { is_deleted, extension, fourth },
-            (Some(extension), None, _) => Encoded::Extended { is_deleted, extension },
+            (Some(extension), Some(fourth), None, _) => Encoded::Fourth { is_deleted, extension, fourth },
+            (Some(extension), None, ..) => Encoded::Extended { is_deleted, extension },
             (None, ..) if is_deleted => Encoded::Deleted,
             (None, ..) => Encoded::Live,
         }
@@ -98,18 +110,20 @@ impl From<Standing> for Encoded {
 
 impl From<Encoded> for Standing {
     fn from(encoded: Encoded) -> Standing {
-        match encoded {
-            Encoded::Live => Standing::default(),
-            Encoded::Deleted => Standing { is_deleted: true, ..Standing::default() },
-            Encoded::Extended { is_deleted, extension } => {
-                Standing { is_deleted, extension: Some(extension), ..Standing::default() }
-            }
+        let (is_deleted, extension, fourth, fifth, sixth) = match encoded {
+            Encoded::Live => (false, None, None, None, None),
+            Encoded::Deleted => (true, None, None, None, None),
+            Encoded::Extended { is_deleted, extension } => (is_deleted, Some(extension), None, None, None),
             Encoded::Fourth { is_deleted, extension, fourth } => {
-                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth), fifth: None }
+                (is_deleted, Some(extension), Some(fourth), None, None)
             }
             Encoded::Fifth { is_deleted, extension, fourth, fifth } => {
-                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth), fifth: Some(fifth) }
+                (is_deleted, Some(extension), Some(fourth), Some(fifth), None)
             }
-        }
+            Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth) => {
+                (is_deleted, Some(extension), Some(fourth), Some(fifth), Some(sixth))
+            }
+        };
+        Standing { is_deleted, extension, fourth, fifth, sixth }
     }
 }

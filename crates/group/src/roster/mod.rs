@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
-use extension::{Extension, Fifth, Fourth, Standing};
+use extension::{Extension, Fifth, Fourth, Sixth, Standing};
 pub(crate) use past::Past;
 pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
@@ -356,7 +356,9 @@ impl Roster {
             Action::Revoke(_) => self.intended_removal(intent).is_some(),
             _ => false,
         };
-        !self.is_deleted() && (self.access(author) >= Access::Read || is_entitled())
+        let needed = intent.action().first_rules();
+        let is_known = needed <= self.oldest_rules() || needed <= self.newest_rules();
+        is_known && !self.is_deleted() && (self.access(author) >= Access::Read || is_entitled())
     }
 
     /// Whether committing the intent now would remove `device`, which therefore cannot commit it.

@@ -2,15 +2,37 @@
 
 use tessellate_wire::{DeviceId, Features};
 
-use super::{Draft, Fifth, Roster, SeatKind};
-use crate::{BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION, Reason, Role};
+use super::{Draft, Fifth, Roster, SeatKind, Sixth};
+use crate::{Action, BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION, Reason, Role};
 
 /// The newest rules, up to a release's `own`, that new epochs may name in a federation with these features.
 pub fn rules_in_use(own: u16, features: Features) -> u16 {
-    if features.contains(Features::SAFEGUARDS) { own } else { own.min(BASE_RULES) }
+    if !features.contains(Features::SAFEGUARDS) {
+        own.min(BASE_RULES)
+    } else if !features.contains(Features::TEAMS) {
+        own.min(5)
+    } else {
+        own
+    }
+}
+
+impl Action {
+    /// The first rules that know it. A device that follows only older ones could not read an epoch that held it.
+    pub fn first_rules(&self) -> u16 {
+        1
+    }
 }
 
 impl Roster {
+    /// Whether the group has taken up version 6, which is for good.
+    pub fn is_on_sixth(&self) -> bool {
+        self.sixth().is_some()
+    }
+
+    pub(crate) fn sixth(&self) -> Option<&Sixth> {
+        self.standing.sixth.as_deref()
+    }
+
     /// The newest version that the next epoch may name.
     pub fn newest_rules(&self) -> u16 {
         let Some(fourth) = self.fourth() else {
@@ -71,6 +93,10 @@ impl Draft<'_> {
         self.roster.standing.fifth = Some(Box::new(Fifth { is_from_founding, ..Fifth::default() }));
         self.take_over_joinings();
         self.take_over_link_users();
+    }
+
+    pub(super) fn take_up_sixth(&mut self) {
+        self.roster.standing.sixth = Some(Box::new(Sixth { since: self.before.epochs }));
     }
 
     pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {
