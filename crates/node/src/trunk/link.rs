@@ -17,6 +17,7 @@ use tessellate_wire::{Charter, NodeId, PublicKey, Release, decode, encode, frame
 use super::CallId;
 use super::burst::Spacing;
 use super::congestion::{NARROW_WINDOW_BYTES, Path};
+use super::gathering::Gathering;
 use super::live::Live;
 use super::ration::BulkRation;
 use super::socket::Socket;
@@ -88,6 +89,7 @@ pub struct Link {
     farewell_ends: Option<Instant>,
     deadline: Option<Instant>,
     spacing: Spacing,
+    gathering: Gathering,
     pub is_full: bool,
 }
 
@@ -116,6 +118,7 @@ impl Link {
             farewell_ends: None,
             deadline: None,
             spacing: Spacing::new(now),
+            gathering: Gathering::new(now),
             is_full: false,
         }
     }
@@ -161,6 +164,7 @@ impl Link {
 
     pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes, is_awaited: bool) {
         self.last_used = now;
+        self.gathering.note_frame(frame.len());
         if !self.live.push(lane, &frame, is_awaited) {
             self.push(now, Channel::Lane(lane), frame);
         }
@@ -168,10 +172,14 @@ impl Link {
 
     pub fn set_own_turn(&mut self, now: Instant, ms: u8) {
         self.ration.own_turn_ms = ms;
-        let ms = if self.bulk_heard_at.is_some_and(|at| now < at + BULK_MEMORY) { ms } else { 0 };
+        let ms = if self.takes_bulk(now) { ms } else { 0 };
         if std::mem::replace(&mut self.told_turn_ms, ms) != ms {
             self.say(&LinkMessage::TurnLength { ms });
         }
+    }
+
+    fn takes_bulk(&self, now: Instant) -> bool {
+        self.bulk_heard_at.is_some_and(|at| now < at + BULK_MEMORY)
     }
 
     /// The peer logs a reason that is not empty.
@@ -216,6 +224,15 @@ impl Link {
     }
 
     pub fn flush(&mut self, now: Instant, socket: &mut Socket) {
+        // Bulk goes by round trips, which must not seem longer than they are.
+        let may_gather = !self.writer.has_unwritten_bulk() && !self.takes_bulk(now) && !self.is_over();
+        match self.gathering.ends(now).filter(|_| may_gather) {
+            Some(end) => self.deadline = Some(end),
+            None => self.flush_at_once(now, socket),
+        }
+    }
+
+    pub fn flush_at_once(&mut self, now: Instant, socket: &mut Socket) {
         let path = Path::of(now, &self.connection);
         self.is_full = path.is_full;
         self.dropped_frames += self.live.flush(now, &mut self.connection, path, &mut self.writer);
@@ -229,7 +246,13 @@ impl Link {
         // A long turn would send too little, and a closing one must tell the peer.
         let is_prompt = Duration::from_millis(self.ration.own_turn_ms.into()) <= LONGEST_SPACED_TURN;
         let is_spaced = path.drops_bursts && is_prompt && !self.connection.is_closed();
-        let mut send = |most| socket.send_ready(now, &mut self.connection, most);
+        let mut send = |most| {
+            let packets = socket.send_ready(now, &mut self.connection, most);
+            if packets > 0 {
+                self.gathering.note_sent(now, self.connection.min_rtt());
+            }
+            packets
+        };
         let held = if is_spaced {
             self.spacing.send(now, send)
         } else {

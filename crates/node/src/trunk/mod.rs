@@ -7,6 +7,7 @@ mod burst;
 mod calls;
 mod congestion;
 mod dial;
+mod gathering;
 mod link;
 mod links;
 mod live;
@@ -246,7 +247,7 @@ impl Trunks {
     pub fn close(&mut self, now: Instant, stays_away: bool) {
         for handle in self.links.handles() {
             let link = self.links.get_mut(handle).expect("it was just listed");
-            link.flush(now, &mut self.socket);
+            link.flush_at_once(now, &mut self.socket);
             link.close(now, if stays_away { STOPPING } else { "starting over" });
             link.flush(now, &mut self.socket);
         }

@@ -32,12 +32,18 @@ pub const BURST_MEMORY: Duration = Duration::from_secs(60);
 pub const LONGEST_SPACED_TURN: Duration = Duration::from_millis(16);
 /// A path has shown no heavy loss and had no bulk for this long: its least round trip in that time is its length.
 pub const ROUTE_MEMORY: Duration = Duration::from_secs(10);
+/// A long trunk that is busy sends what it has gathered, at the latest.
+pub const LONGEST_GATHERING: Duration = Duration::from_millis(6);
 /// A block gets its parity, which a lost piece waits for. Longer blocks need less of it.
 pub const BLOCK_AGE: Duration = Duration::from_millis(12);
+/// The same while losses are so rare that far fewer than one frame in a hundred waits for it.
+pub const LONG_BLOCK_AGE: Duration = Duration::from_millis(36);
+/// Before that: the parity goes with any frame that leaves.
+pub const EARLY_PARITY: Duration = Duration::from_millis(6);
 /// Parcels that have come are reported.
 pub const REPORT_DELAY: Duration = Duration::from_millis(30);
-/// A parcel sent this much later has been reported: this one is lost, since its parity was due by then.
-pub const OVERTAKEN: Duration = Duration::from_millis(30);
+/// A parcel that was sent this long after a block's parity was due has been reported: that block's are lost.
+pub const OVERTAKEN: Duration = Duration::from_millis(18);
 /// On top of two round trips: a parcel is lost, with no later one to tell. A mere queue must not cause resends, which
 /// would lengthen it.
 pub const PATIENCE: Duration = REPORT_DELAY.saturating_mul(4);

@@ -1,6 +1,9 @@
 //! How much a link loses, and how much parity that calls for.
 
+use std::time::Duration;
+
 use super::MAX_BLOCK_PARITY;
+use crate::trunk::timers::{BLOCK_AGE, LONG_BLOCK_AGE};
 
 /// The share of blocks that may need a round trip. A frame that waits holds up the later edits of its
 /// groups too, so this is far below one in a hundred.
@@ -13,6 +16,7 @@ const INDEPENDENT_PACKETS: u64 = 4;
 const BURST_PACKETS: u64 = 16;
 const BURST_MEMORY_PACKETS: f64 = 50_000.0;
 const ASSUMED_AT_FIRST: f64 = 0.002;
+const RARE_LOSS: f64 = 0.0018;
 
 pub struct LossMeter {
     averages: [f64; 2],
@@ -51,6 +55,11 @@ impl LossMeter {
     /// How many parity shards a block of this many pieces should have.
     pub fn parities(&self, sources: usize) -> usize {
         parity_needed(sources, self.rate()).max(sources.min(self.burst.ceil() as usize))
+    }
+
+    pub fn block_age(&self) -> Duration {
+        let is_rare = self.averages[1] < RARE_LOSS && self.averages[0] < 3.0 * RARE_LOSS;
+        if is_rare { LONG_BLOCK_AGE } else { BLOCK_AGE }
     }
 
     fn rate(&self) -> f64 {

@@ -9,12 +9,14 @@ use tessellate_wire::codec::encode_into;
 
 use super::loss::LossMeter;
 use super::{Datagram, HEADER_BYTES, Have, MAX_BLOCK_PIECES, Piece, padded};
-use crate::trunk::timers::{BLOCK_AGE, OVERTAKEN, PATIENCE};
+use crate::trunk::timers::{EARLY_PARITY, OVERTAKEN, PATIENCE};
 
 #[derive(Default)]
 pub struct Sender {
     block: u64,
     block_started: Option<Instant>,
+    /// Of the latest block.
+    block_age: Duration,
     shards: Vec<Bytes>,
     /// Parcels from `first_unreported` on, with when they were sent. `None` once reported.
     unreported: VecDeque<Option<(Instant, Bytes)>>,
@@ -41,7 +43,9 @@ impl Sender {
                 Datagram::Source { block: self.block, index: self.shards.len() as u8, shard: &shard };
             out.push(encode(&source, shard.len()));
             self.shards.push(shard);
-            self.block_started.get_or_insert(now);
+            if self.block_started.is_none() {
+                (self.block_started, self.block_age) = (Some(now), loss.block_age());
+            }
             if self.shards.len() == MAX_BLOCK_PIECES {
                 self.close_block(loss, out);
             }
@@ -58,7 +62,8 @@ impl Sender {
         loss: &LossMeter,
         out: &mut Vec<Bytes>,
     ) {
-        let age = if has_company { BLOCK_AGE / 2 } else { BLOCK_AGE };
+        let age =
+            if has_company { self.block_age - EARLY_PARITY.min(self.block_age) } else { self.block_age };
         if self.block_started.is_some_and(|started| now >= started + age) {
             self.close_block(loss, out);
         }
@@ -76,8 +81,9 @@ impl Sender {
 
     /// The next parcel that has to be sent again.
     pub fn pop_overdue(&mut self, now: Instant, round_trip: Duration) -> Option<Bytes> {
+        let block_age = self.block_age;
         let is_lost = |sent: Instant| {
-            self.reported_until >= Some(sent + OVERTAKEN) || now >= given_up(sent, round_trip)
+            self.reported_until >= Some(sent + block_age + OVERTAKEN) || now >= given_up(sent, round_trip)
         };
         let (_, parcel) = self.unreported.front_mut()?.take_if(|(sent, _)| is_lost(*sent))?;
         self.forget_reported();
@@ -87,7 +93,7 @@ impl Sender {
     pub fn deadline(&self, round_trip: Duration) -> Option<Instant> {
         let resend =
             self.unreported.front().into_iter().flatten().map(|(sent, _)| given_up(*sent, round_trip));
-        resend.chain(self.block_started.map(|started| started + BLOCK_AGE)).min()
+        resend.chain(self.block_started.map(|started| started + self.block_age)).min()
     }
 
     fn forget_reported(&mut self) {
