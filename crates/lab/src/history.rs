@@ -345,6 +345,12 @@ impl Seat {
         within.map(|span| span.end.saturating_sub(span.start.max(edit.due))).sum()
     }
 
+    /// For how much of this time the device was offline, in absences that began and ended within it.
+    pub fn absence_within(&self, time: Span) -> Micros {
+        let within = self.absences.iter().filter(|span| time.start <= span.start && span.end <= time.end);
+        within.map(|span| span.end - span.start).sum()
+    }
+
     /// When it first knew of this epoch or a later one.
     pub fn reached(&self, epoch: u64) -> Micros {
         self.epochs.iter().find(|entered| entered.epoch >= epoch).map_or(NEVER, |entered| entered.at)

@@ -197,7 +197,10 @@ impl<'a> Measurer<'a> {
             if asker.silenced.is_some_and(|silenced| silenced < change.ended) {
                 self.record(Wait::SilencedCommit, asker.region, change.asked, change.ended);
             } else if change.outcome != Outcome::Waiting || !asker.is_away {
-                self.record(Wait::Commit, asker.region, change.asked, change.ended);
+                let absence =
+                    if change.ended == NEVER { 0 } else { asker.absence_within(change.asked..change.ended) };
+                self.record(Wait::Commit, asker.region, change.asked, change.ended - absence);
+                self.record(Wait::CommitGross, asker.region, change.asked, change.ended);
             }
             if let Outcome::Refused(_) = change.outcome {
                 self.count(Count::ChangesRefused, change.asked);
@@ -453,6 +456,18 @@ mod tests {
         assert_eq!(counts(0, 20 * SECOND + 1), [0, 1]);
         assert_eq!(counts(0, 22 * SECOND), [1, 0]);
         assert_eq!(counts(1, 20 * SECOND + 1), [1, 0]);
+    }
+
+    #[test]
+    fn a_change_does_not_wait_for_the_time_that_its_asker_is_kept_offline() {
+        let waits_s = |absent: usize| {
+            let mut history = honest();
+            history.changes[0].ended = 29 * SECOND;
+            history.seats[absent].absences = vec![SECOND..2 * SECOND, 21 * SECOND..28 * SECOND];
+            let tally = measured(&history);
+            [Wait::Commit, Wait::CommitGross].map(|wait| (tally.latency(wait).ms_at(1.0) / 1e3).round())
+        };
+        assert_eq!([waits_s(0), waits_s(1)], [[2.0, 9.0], [9.0, 9.0]]);
     }
 
     #[test]

@@ -97,7 +97,9 @@ pub enum Wait {
     /// From a cursor's move until a viewer shows that place or a later one.
     CursorAge,
     CursorAgeExcess,
+    /// Less any time for which the lab kept the asker offline meanwhile.
     Commit,
+    CommitGross,
     /// Of a change that was still waiting when the lab silenced its asker.
     SilencedCommit,
     Join,
@@ -372,7 +374,7 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 23] = [
+    pub const ALL: [Wait; 24] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
@@ -389,6 +391,7 @@ impl Wait {
         Wait::CursorAge,
         Wait::CursorAgeExcess,
         Wait::Commit,
+        Wait::CommitGross,
         Wait::SilencedCommit,
         Wait::Join,
         Wait::FirstEdit,
