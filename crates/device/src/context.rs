@@ -303,6 +303,10 @@ impl<S: Store> Host for Context<S> {
     }
 
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool {
+        // A newcomer must not get the values that they replace.
+        if self.rows.boards_in(Table::Postponed, group).next().is_some() {
+            return false;
+        }
         let may_share_first = self.may_share_board(group.first_board(), wish);
         if !self.config.takes_snapshots {
             return may_share_first;

@@ -37,7 +37,7 @@ pub use device::diagnosis::Finding;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::ledger::WorkSoFar;
 #[cfg(feature = "yrs")]
-pub use device::postponed::{KeyEdit, Postponed};
+pub use device::postponed::{Condition, KeyEdit, Postponed};
 pub use device::spaces::{BoardInfo, subdocument_board};
 pub use device::versions::{Version, VersionError};
 #[cfg(feature = "yrs")]
@@ -45,8 +45,8 @@ pub use document::YrsDocument;
 #[doc(hidden)]
 pub use document::fold as fold_updates;
 pub use document::{
-    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Outranking, Showing, VersionId,
-    merge_updates,
+    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Outranking, Showing, ValueId,
+    VersionId, merge_updates,
 };
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;

@@ -31,6 +31,10 @@ pub enum KeyOutcome {
     Contested(Contest),
 }
 
+/// Names one of the values that a key has had, whatever it says.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ValueId(Id);
+
 /// See [`BoardState::outranking_client`].
 #[derive(Debug, Clone, Copy)]
 pub struct Outranking {
@@ -64,6 +68,11 @@ struct Values {
 }
 
 impl BoardState {
+    /// `None` if the key is empty.
+    pub fn value_id(&self, key: MapKey) -> Option<ValueId> {
+        self.values_of(key, &[]).last.filter(|last| !last.is_deleted).map(|last| ValueId(last.id))
+    }
+
     /// `own` is the edit's update. If it is empty, the answer is for an edit that would be made now.
     pub fn outcome_of(&self, key: MapKey, own: &[u8], undecided: &[&[u8]]) -> KeyOutcome {
         let now = self.values_of(key, &[]);

@@ -40,7 +40,7 @@ use bytes::Bytes;
 
 pub use catalogue::VersionId;
 pub use catalogue::{Catalogue, Entry, Holding};
-pub use contest::{Contest, KeyOutcome, MapKey, Outranking};
+pub use contest::{Contest, KeyOutcome, MapKey, Outranking, ValueId};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;

@@ -38,6 +38,8 @@ pub use event::Event;
 pub use group::{Group, Pending};
 pub use link::{Dialer, Socket};
 pub use options::Options;
+#[doc(hidden)]
+pub use postponed::Unmade;
 pub use storage::{MemoryStorage, SqliteStorage, Storage, unlock};
 pub use tessellate_device::membership::{
     Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, DeviceStanding, DeviceState, Enrolment,
@@ -50,7 +52,7 @@ pub use tessellate_device::{
     VersionError, VersionId, check_import,
 };
 #[doc(hidden)]
-pub use tessellate_device::{Contest, KeyEdit, KeyOutcome, MapKey, Postponed};
+pub use tessellate_device::{Condition, Contest, KeyEdit, KeyOutcome, MapKey, Postponed, merge_updates};
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{
     BlobId, BoardId, BoardKey, DeviceId, Federation, GroupId, NodeId, RelayId, UserId,

@@ -1,13 +1,17 @@
 //! The waits of the core's postponed edits, which only the command line makes.
 
-use std::time::Duration;
-
-use tessellate_device::{MapKey, Outranking, Postponed};
-use tokio::time::{Instant, sleep, timeout_at};
+use tessellate_device::{Condition, KeyEdit, MapKey, Outranking, Postponed};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Board, BoardId, Client, Error, Result};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Why postponed edits have not been made.
+pub enum Unmade {
+    /// The device may not write, and keeps them as refused.
+    Refused(Error),
+    /// Its key has a value that the device had not seen.
+    Overtaken(KeyEdit),
+}
 
 #[doc(hidden)]
 impl Client {
@@ -26,37 +30,32 @@ impl Client {
 
 #[doc(hidden)]
 impl Board {
-    /// Makes the postponed edits, or keeps them as refused and returns why. `sync` is how [`Board::sync`] has ended,
-    /// if it has. If not, those that need a majority stay. It waits for relays no longer than `until`.
-    pub async fn send_postponed(&self, sync: Option<Result<()>>, until: Instant) -> Result<Option<Error>> {
-        let ready = match sync.is_some() || self.status()?.is_synced {
-            true => self.group().client.postponed(self.id())?,
-            false => timeout_at(until, self.postponed_without_majority()).await.unwrap_or(Ok(Vec::new()))?,
-        };
-        let make = |()| self.shared().act(|state| Ok(state.device.make_postponed(self.id(), &ready)?));
-        match sync.unwrap_or(Ok(())).and_then(make) {
-            Err(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
-                Ok(self.refuse_postponed(&ready, &cause, until).await?.then_some(cause))
-            }
-            made => made.map(|()| None),
+    /// Makes the postponed edits. `sync` is how [`Board::sync`] has ended. It waits for relays no longer than `until`.
+    pub async fn send_postponed(&self, sync: Result<()>, until: Instant) -> Result<Vec<Unmade>> {
+        let ready = self.group().client.postponed(self.id())?;
+        if ready.is_empty() {
+            return Ok(Vec::new());
         }
+        let make = |()| self.shared().act(|state| Ok(state.device.make_postponed(self.id(), &ready)?));
+        match sync.and_then(make) {
+            Err(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
+                let is_refused = self.refuse_postponed(&ready, &cause, until).await?;
+                Ok(Vec::from_iter(is_refused.then_some(Unmade::Refused(cause))))
+            }
+            made => Ok(made?.into_iter().map(Unmade::Overtaken).collect()),
+        }
+    }
+
+    pub fn if_unchanged(&self, key: MapKey) -> Result<Condition> {
+        self.shared().read(|state| Ok(state.device.if_unchanged(self.id(), key)?))
     }
 
     pub fn outranking_client(&self, key: MapKey) -> Result<Option<Outranking>> {
         self.shared().act(|state| Ok(state.device.outranking_client(self.id(), key)))
     }
 
-    pub fn supersede_postponed(&self, key: MapKey) -> Result<()> {
+    pub fn supersede_postponed(&self, key: MapKey) -> Result<Option<Postponed>> {
         self.shared().act(|state| Ok(state.device.supersede_postponed(self.id(), key)?))
-    }
-
-    async fn postponed_without_majority(&self) -> Result<Vec<Postponed>> {
-        loop {
-            match self.shared().act(|state| Ok(state.device.postponed_without_majority(self.id())?))? {
-                Some(ready) => return Ok(ready),
-                None => sleep(POLL_INTERVAL).await,
-            }
-        }
     }
 
     async fn refuse_postponed(&self, ready: &[Postponed], cause: &Error, until: Instant) -> Result<bool> {

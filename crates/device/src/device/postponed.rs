@@ -1,22 +1,23 @@
-//! Edits of a map's key that wait until the device has read the board, so that they replace what others wrote.
+//! Edits of a map's key that wait until the board is synced.
 //!
-//! An update names the value that it replaces, so these enter the outbox only once that value is known. A backup of
-//! the store holds them too, so the board itself records which have been made. For a backup that can no longer read
-//! the board, each is also followed by a marker.
+//! Yjs ranks two values that had not seen each other by their clients, even deleted ones. So an edit of an unread board
+//! could erase a saved value, or lose to one that is gone. These are compared with the synced board instead, and enter
+//! the outbox only if they erase nothing unseen. A backup of the store holds them too, so the board itself records which
+//! have been made. For a backup that can no longer read the board, each is also followed by a marker.
 //! An edit that is saved waits here too while a former writer's may yet beat it, and is made again only if one has.
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{BoardId, Hash, StreamId};
 use yrs::updates::decoder::Decode;
-use yrs::{Map, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
+use yrs::{Map, Out, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
 use crate::outbox::Request;
 use crate::rows::Table;
 use crate::{
-    BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Outranking, Store,
+    BadUpdate, BoardState, Connectivity, Contest, Document, Error, MapKey, Outranking, Store, ValueId,
     YrsDocument,
 };
 
@@ -36,8 +37,18 @@ pub struct Postponed {
     pub edit: KeyEdit,
     /// Those of the edits that it has replaced, and last its own, which no other edit of the board may have.
     pub ids: Vec<String>,
-    /// If the edit has been made once.
-    pub contest: Option<Contest>,
+    pub condition: Condition,
+}
+
+/// When a postponed edit is made. The first two are stored as release 0.7 stored an optional contest.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Condition {
+    /// What earlier releases have promised of the edits that they left.
+    Always,
+    /// It has been made once.
+    IfLost(Contest),
+    /// The key is empty, or still has the value that the device saw.
+    IfUnchanged(Option<ValueId>),
 }
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -47,6 +58,9 @@ impl<S: Store, D: Document> Device<S, D> {
         for mut old in all.extract_if(.., |old| old.edit.map_key() == new.edit.map_key()) {
             old.ids.retain(|id| !new.ids.contains(id));
             new.ids.splice(..0, old.ids);
+            if old.condition == Condition::Always && matches!(new.condition, Condition::IfUnchanged(_)) {
+                new.condition = Condition::Always;
+            }
         }
         all.push(new);
         self.store_postponed(id, &all);
@@ -63,43 +77,39 @@ impl<S: Store, D: Document> Device<S, D> {
         self.postponed_counts.keys().copied().collect()
     }
 
-    /// Those that can be made on a board that is not synced. That leaves out a deletion of a key that the device has
-    /// not seen, and an edit of a key that is contested. `None` as for [`Device::outcome_of`].
-    pub fn postponed_without_majority(&mut self, id: BoardId) -> Result<Option<Vec<Postponed>>, Error> {
-        let mut ready = Vec::new();
-        for postponed in self.postponed(id)?.into_iter().filter(|it| it.contest.is_none()) {
-            let Some(outcome) = self.outcome_of(id, postponed.edit.map_key(), &[]) else { return Ok(None) };
-            ready.extend((outcome == KeyOutcome::Stands).then_some(postponed));
-        }
-        let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
-        ready.retain(|it| it.edit.value.is_some() || has_key(&board, it.edit.map_key()));
-        Ok(Some(ready))
+    /// For an edit of an open board that is postponed now.
+    pub fn if_unchanged(&self, id: BoardId, key: MapKey) -> Result<Condition, Error> {
+        Ok(Condition::IfUnchanged(self.open_state(id)?.value_id(key)))
     }
 
-    /// Moves these to the outbox, in one batch. It changes nothing if the device may not write.
-    pub fn make_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<(), Error> {
+    /// Moves these to the outbox of a synced board, in one batch. It returns those that would have erased an unseen
+    /// value, and keeps their values as refused. It changes nothing if the device may not write.
+    pub fn make_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<Vec<KeyEdit>, Error> {
         self.check_writable(id)?;
         let (board, due) = self.due_among(id, ready)?;
-        let clients = Vec::from_iter(due.iter().map(|it| self.outranking_client(id, it.edit.map_key())));
-        self.mark_as_made(id, &board, &due, |change| {
-            due.iter().zip(clients).for_each(|(it, client)| it.edit.apply_as(change, client))
-        })?;
+        let state = self.open_state(id)?;
+        let (overtaken, due): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|it| it.is_overtaken(state, &board));
+        self.mark_as_made(id, &board, &due, |change| due.iter().for_each(|it| it.edit.apply(change)))?;
         // An edit that is not needed, or a deletion that finds nothing, may rest on another's unsaved edit.
         if due.len() < ready.len() || due.iter().any(|it| it.edit.value.is_none()) {
             self.apply_difference(id, None)?;
         }
+        let values = overtaken.iter().filter(|it| it.edit.value.is_some());
+        self.set_postponed_aside(id, &Vec::from_iter(values.copied()), false)?;
         self.forget_postponed(id, ready);
-        Ok(())
+        Ok(overtaken.into_iter().map(|it| it.edit.clone()).collect())
     }
 
-    /// The key has been edited directly, which takes the place of any postponed edit of it.
-    pub fn supersede_postponed(&mut self, id: BoardId, key: MapKey) -> Result<(), Error> {
-        if let Some(old) = self.postponed(id)?.into_iter().find(|old| old.edit.map_key() == key) {
+    /// The key has been edited directly, which takes the place of any postponed edit of it. Returns that.
+    pub fn supersede_postponed(&mut self, id: BoardId, key: MapKey) -> Result<Option<Postponed>, Error> {
+        let old = self.postponed(id)?.into_iter().find(|old| old.edit.map_key() == key);
+        if let Some(old) = &old {
             let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
-            self.mark_as_made(id, &board, &[&old], |_| {})?;
-            self.forget_postponed(id, &[old]);
+            self.mark_as_made(id, &board, &[old], |_| {})?;
+            self.forget_postponed(id, std::slice::from_ref(old));
         }
-        Ok(())
+        Ok(old)
     }
 
     /// For a device that cannot read the board: asks whether a copy of it has made these. Returns what to
@@ -126,9 +136,22 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<bool, Error> {
         let (_, mut due) = self.due_among(id, ready)?;
         due.retain(|it| it.markers().next_back().is_none_or(|marker| !found.contains(&marker)));
-        let (with_refused, may_be_saved) =
-            (self.export(id)?.unwrap_or_default(), self.core.standing(id.group) != Standing::Reader);
-        for it in &due {
+        self.set_postponed_aside(id, &due, self.core.standing(id.group) != Standing::Reader)?;
+        self.forget_postponed(id, ready);
+        Ok(!due.is_empty())
+    }
+
+    fn set_postponed_aside(
+        &mut self,
+        id: BoardId,
+        all: &[&Postponed],
+        may_be_saved: bool,
+    ) -> Result<(), Error> {
+        if all.is_empty() {
+            return Ok(());
+        }
+        let with_refused = self.export(id)?.unwrap_or_default();
+        for it in all {
             // Each has a draft and so a client of its own, since it may be taken back alone.
             if let ((), Some(update)) =
                 self.draft_of(id, with_refused.clone())?.edit(|change| it.edit.apply(change))
@@ -138,8 +161,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.set_update_aside(id, update, may_be_saved, request);
             }
         }
-        self.forget_postponed(id, ready);
-        Ok(!due.is_empty())
+        Ok(())
     }
 
     /// Those that the board still needs, and a draft on which to make them.
@@ -150,9 +172,9 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<(YrsDocument, Vec<&'a Postponed>), Error> {
         let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
         let state = self.open_state(id)?;
-        let is_due = |Postponed { edit, ids, contest }: &&Postponed| {
-            !ids.last().is_some_and(|key| has_key(&board, MapKey { map: MADE, key }))
-                && contest.as_ref().is_none_or(|contest| state.has_lost(edit.map_key(), contest))
+        let is_due = |Postponed { edit, ids, condition }: &&Postponed| {
+            !ids.last().is_some_and(|key| value_of(&board, MapKey { map: MADE, key }).is_some())
+                && !matches!(condition, Condition::IfLost(contest) if !state.has_lost(edit.map_key(), contest))
         };
         let due = ready.iter().filter(is_due).collect();
         Ok((board, due))
@@ -183,7 +205,8 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// A document of the device's own with this content, since the app's may be of any kind.
     fn draft_of(&mut self, id: BoardId, content: Vec<u8>) -> Result<YrsDocument, Error> {
-        let mut draft = YrsDocument::new(u32::from_le_bytes(random_bytes(&mut self.core.context.rng)).into());
+        let mut draft =
+            YrsDocument::from_random(u64::from_le_bytes(random_bytes(&mut self.core.context.rng)));
         draft.apply(&self.open_state(id)?.showable_of(content)?)?;
         Ok(draft)
     }
@@ -208,6 +231,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.postponed_counts.insert(id, all.len());
         self.postponed_counts.retain(|_, count| *count > 0);
         self.review_ledger(id);
+        // An add or a link may have waited for them.
+        if all.is_empty() {
+            self.core.membership.resume_wishes(id.group);
+        }
     }
 }
 
@@ -241,6 +268,13 @@ impl KeyEdit {
 }
 
 impl Postponed {
+    /// Whether it would erase a value that its device had not seen.
+    fn is_overtaken(&self, state: &BoardState, board: &YrsDocument) -> bool {
+        let (key, wanted) = (self.edit.map_key(), self.edit.value.as_deref().map(Out::from));
+        matches!(self.condition, Condition::IfUnchanged(seen)
+            if value_of(board, key).is_some_and(|held| Some(held) != wanted) && state.value_id(key) != seen)
+    }
+
     /// One for each of its ids.
     fn markers(&self) -> impl DoubleEndedIterator<Item = StreamId> {
         let hashes = self.ids.iter().map(|id| Hash::of("tessellate postponed marker", id));
@@ -248,7 +282,7 @@ impl Postponed {
     }
 }
 
-fn has_key(board: &YrsDocument, MapKey { map, key }: MapKey) -> bool {
+fn value_of(board: &YrsDocument, MapKey { map, key }: MapKey) -> Option<Out> {
     let document = board.doc().transact();
-    document.get_map(map).is_some_and(|map| map.contains_key(&document, key))
+    document.get_map(map)?.get(&document, key)
 }

@@ -61,6 +61,7 @@ mod overlaps;
 mod overload;
 mod own_removals;
 mod pending;
+mod postponed;
 mod presence;
 mod reading;
 mod rebuilds;

@@ -6,16 +6,15 @@ use clap::Subcommand;
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut};
-use tessellate_sdk::{
-    Board, BoardId, Contest, EditId, Error, Event, GroupId, KeyEdit, KeyOutcome, MembershipEvent, Postponed,
-};
+use tessellate_sdk::{Board, BoardId, EditId, Error, Event, GroupId, MembershipEvent};
 
+use super::keys::{edit, entries_after, key_edit};
 use super::salvage::Wanted;
-use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
+use super::session::{Session, drain};
 use super::{board_list, transfer, versions};
 use crate::output::{self, Format};
 
-const MAP: &str = "board";
+pub const MAP: &str = "board";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -112,7 +111,9 @@ impl Command {
                 edit(session, board_id, key_edit(key, Some(value))).await
             }
             Command::Unset { board_id, key } => edit(session, board_id, key_edit(key, None)).await,
-            Command::Show { board_id, format } => session.report(board_id, |board| show(board, format)).await,
+            Command::Show { board_id, format } => {
+                session.report(board_id, |board| print_entries(shown(session, board)?, format)).await
+            }
             Command::Watch { board_id } => watch(session, board_id).await,
             Command::Export { board_id, yjs: false, .. } => export(session, board_id),
             Command::Export { board_id, output, with_refused, .. } => {
@@ -151,98 +152,14 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
         .collect()
 }
 
-/// The entries of the board's map as the postponed edits that have yet to be made would leave them.
-pub fn entries_after(
-    document: &impl ReadTxn,
-    postponed: &[Postponed],
-) -> serde_json::Result<serde_json::Map<String, Value>> {
-    let mut entries = entries(document, MAP)?;
-    for Postponed { edit, .. } in postponed.iter().filter(|it| it.contest.is_none()) {
-        match &edit.value {
-            Some(value) => entries.insert(edit.key.clone(), value.as_str().into()),
-            None => entries.remove(&edit.key),
-        };
-    }
-    Ok(entries)
-}
-
-pub fn key_edit(key: String, value: Option<String>) -> KeyEdit {
-    KeyEdit { map: MAP.into(), key, value }
-}
-
-/// Also returns its update.
-fn make(board: &Board, edit: &KeyEdit) -> Result<(Option<EditId>, Vec<u8>), Error> {
-    let (mut update, client) = (Vec::new(), board.outranking_client(edit.map_key())?);
-    let made = board.edit(|transaction| {
-        edit.apply_as(transaction, client);
-        update = transaction.encode_update_v1();
-    })?;
-    Ok((made, update))
-}
-
-fn postpone(session: &Session, id: BoardId, edit: KeyEdit, contest: Option<Contest>) -> anyhow::Result<()> {
-    let ids = vec![format!("{:016x}", rand::random::<u64>())];
-    Ok(session.client.postpone(id, Postponed { edit, ids, contest })?)
-}
-
-async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow::Result<()> {
-    let postpone = |cause: anyhow::Error| postpone(session, board_id, edit.clone(), None).and(Err(cause));
-    // Kept for later, a deletion could take a value that someone saves meanwhile.
-    let cannot_tell = |cause: anyhow::Error| {
-        anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
-    };
-    session.check_exists(board_id).await?;
-    let (board, is_read) = match session.read_board(board_id).await.map_err(as_unconfirmed) {
-        Ok(Some(read)) => read,
-        Ok(None) => return postpone(session.not_confirmed()?.into()),
-        Err(error) if error.is::<NotConfirmed>() && edit.value.is_none() => {
-            return Err(cannot_tell(error));
-        }
-        Err(error) if error.is::<NotConfirmed>() => return postpone(error),
-        Err(error) => return Err(error),
-    };
-    let mut is_synced = is_read && board.status()?.is_synced;
-    let (mut made, update) = make(&board, &edit)?;
-    board.supersede_postponed(edit.map_key())?;
-    // Only a majority shows that there is nothing to delete.
-    if made.is_none() && !is_synced {
-        match session.confirm(board.sync()).await.map_err(as_unconfirmed) {
-            Err(error) if error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
-            synced => synced?,
-        }
-        (made, is_synced) = (make(&board, &edit)?.0, true);
-    }
-    confirm_saved(session, &board, made).await?;
-    if is_synced { Ok(()) } else { outrank_unread(session, &board, edit, &update).await }
-}
-
-/// A saved edit need not have replaced a value that was unread, and the relays that have just saved it may hold one.
-async fn outrank_unread(
-    session: &Session,
-    board: &Board,
-    edit: KeyEdit,
-    update: &[u8],
-) -> anyhow::Result<()> {
-    session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
-    let mut outcome = session.confirm(outcome_of(board, &edit, update)).await.map_err(as_unconfirmed)?;
-    if outcome == KeyOutcome::Lost {
-        let (made, update) = make(board, &edit)?;
-        confirm_saved(session, board, made).await?;
-        outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
-    }
-    let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
-    postpone(session, board.id(), edit, Some(contest))?;
-    let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
-    Err(NotConfirmed(cause.into()).into())
-}
-
 async fn recover(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let board = session.prepare_board(board_id).await?;
     session.confirm(board.recover()).await
 }
 
-fn show(board: &Board, format: Format) -> anyhow::Result<()> {
-    print_entries(board.read(|document| entries(document, MAP))??, format)
+fn shown(session: &Session, board: &Board) -> anyhow::Result<serde_json::Map<String, Value>> {
+    let postponed = session.client.postponed(board.id())?;
+    Ok(board.read(|document| entries_after(document, &postponed))??)
 }
 
 pub fn print_entries(entries: serde_json::Map<String, Value>, format: Format) -> anyhow::Result<()> {
@@ -263,12 +180,12 @@ async fn watch(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
 async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let mut events = session.client.events();
     let board = session.prepare_to_read(board_id).await?;
-    let mut shown = None;
+    let mut printed = None;
     loop {
-        let current = Value::Object(board.read(|document| entries(document, MAP))??);
-        if shown.as_ref() != Some(&current) {
+        let current = Value::Object(shown(session, &board)?);
+        if printed.as_ref() != Some(&current) {
             // A reader that stops reading must hold up neither the device nor an interrupt.
-            let line = shown.insert(current).to_string();
+            let line = printed.insert(current).to_string();
             tokio::task::spawn_blocking(|| output::line(line)).await??;
         }
         let next = events.recv().await.ok();

@@ -7,6 +7,7 @@ mod board_list;
 mod changes;
 mod group;
 mod invite;
+mod keys;
 mod salvage;
 mod session;
 mod transfer;

@@ -8,7 +8,7 @@ use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{BlobId, BoardId, Error, Salvage, SqliteStorage, document_of};
 
 use super::session::{Session, SessionArguments, open_storage_for};
-use super::{board, upgrade};
+use super::{keys, upgrade};
 use crate::output;
 
 const DAMAGED: &str = "some of this board was damaged, and may be missing";
@@ -72,12 +72,12 @@ impl Wanted {
                 !is_taken,
                 "the file that is there was left alone; name a new one for this device's copy"
             );
-            output::bytes(&salvaged.update, file.as_deref())?;
-            ensure!(salvaged.is_whole, DAMAGED);
+            output::bytes(&keys::update_after(salvaged.update, &postponed)?, file.as_deref())?;
+            ensure!(salvaged.is_whole && stored.is_some(), DAMAGED);
             bail!("the board could not be synced, so other members' edits may be missing");
         }
         let document = document_of(salvaged.update)?;
-        output::line(Value::Object(board::entries_after(&document.transact(), &postponed)?))?;
+        output::line(Value::Object(keys::entries_after(&document.transact(), &postponed)?))?;
         ensure!(salvaged.is_whole && stored.is_some(), DAMAGED);
         Ok(())
     }

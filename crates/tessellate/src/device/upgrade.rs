@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tessellate_sdk::{BoardId, Client, Contest, DeviceId, Postponed};
+use tessellate_sdk::{BoardId, Client, Condition, Contest, DeviceId, Postponed};
 use tessellate_wire::Hash;
 
-use super::board::key_edit;
+use super::keys::key_edit;
 
 const FILE: &str = "postponed.json";
 
@@ -56,7 +56,7 @@ pub fn unconverted_edits(home: &Path, device: Option<DeviceId>) -> anyhow::Resul
             Edit::Set { key, value } => key_edit(key, Some(value)),
             Edit::Unset { key } => key_edit(key, None),
         };
-        (group, Postponed { edit, ids, contest })
+        (group, Postponed { edit, ids, condition: contest.map_or(Condition::Always, Condition::IfLost) })
     });
     Ok(converted.collect())
 }

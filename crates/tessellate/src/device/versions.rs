@@ -8,7 +8,8 @@ use serde_json::json;
 use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{Board, BoardId, Version, VersionId, document_of};
 
-use super::board::{confirm_saved, entries_after, print_entries};
+use super::board::{confirm_saved, print_entries};
+use super::keys::entries_after;
 use super::session::{NotConfirmed, Session, as_unconfirmed, print_unless_failed};
 use crate::output::{self, Format};
 

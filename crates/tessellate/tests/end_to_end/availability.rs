@@ -59,7 +59,7 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     let [alice, bob, former, viewer, stranger] =
         ["alice", "bob", "former", "viewer", "stranger"].map(|name| relays.user(name));
     let group = alice.group_with(&[&former]);
-    ["a", "stale"].iter().for_each(|key| former.set(&group, key, "old"));
+    ["unseen", "stale"].iter().for_each(|key| former.set(&group, key, "old"));
     alice.ok(&["group", "remove", &group, &former.user]);
     former.refused(&["board", "show", &group], "not a member");
     relays.kill(0..2);
@@ -67,9 +67,10 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
     relays.kill(2..5);
     relays.restart(0..2);
-    bob.unconfirmed(&["board", "set", &group, "a", "first"]);
-    bob.unconfirmed(&["board", "set", &group, "a", "second"]);
-    bob.unconfirmed(&["board", "unset", &group, "stale"]);
+    bob.unconfirmed(&["board", "set", &group, "new", "first"]);
+    bob.unconfirmed(&["board", "set", &group, "new", "second"]);
+    bob.unconfirmed(&["board", "unset", &group, "unseen"]);
+    former.unconfirmed(&["board", "unset", &group, "stale"]);
     bob.unconfirmed(&["sync"]);
     bob.refused(&["group", "rotate", &group, "--timeout", "3"], "cannot tell yet");
     former.unconfirmed(&["board", "set", &group, "b", "back"]);
@@ -78,6 +79,7 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     }
 
     relays.restart(2..5);
+    assert!(bob.run(&["sync"]).stderr.contains("an earlier `unset` of `unseen` was not made"));
     bob.ok(&["sync"]);
     former.set(&group, "d", "later");
     for outsider in [&viewer, &stranger] {
@@ -88,7 +90,10 @@ fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does
     alice.ok(&["group", "add", &group, &stranger.user]);
     alice.set(&group, "d", "last");
     for reader in [&bob, &stranger, &alice] {
-        assert_eq!(reader.board(&group), json!({ "a": "second", "b": "back", "d": "last" }));
+        assert_eq!(
+            reader.board(&group),
+            json!({ "new": "second", "b": "back", "d": "last", "unseen": "old" })
+        );
     }
 }
 

@@ -3,6 +3,7 @@
 use serde_json::json;
 use tessellate_device::{Batch, Store};
 use tessellate_sdk::SqliteStorage;
+use tessellate_sdk::yrs::{Doc, Map, Transact};
 
 use crate::harness::{Home, Relays, copy_folder};
 
@@ -14,6 +15,15 @@ fn flipped(bytes: &[u8], index: usize) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     bytes[index] ^= 1;
     bytes
+}
+
+/// Leaves a new key in the outbox, where a `board set` would be postponed.
+fn import_offline(relays: &Relays, home: &Home, group: &str, value: &str) {
+    let (document, file) = (Doc::new(), relays.path("edit").display().to_string());
+    let (map, mut change) = (document.get_or_insert_map("board"), document.transact_mut());
+    map.insert(&mut change, "unsent", value);
+    std::fs::write(&file, change.encode_update_v1()).unwrap();
+    home.unconfirmed(&["board", "import", group, &file]);
 }
 
 #[test]
@@ -63,7 +73,7 @@ fn a_changed_key_of_a_row_that_cannot_be_had_again_stops_the_device() {
     let alice = relays.user("alice");
     let group = alice.group_with(&[]);
     relays.kill(0..5);
-    alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    import_offline(&relays, &alice, &group, "1");
     let copy = Home::empty(relays.path("copy"));
     let mut rows = SqliteStorage::open(&alice.path).unwrap().scan(&[]).unwrap();
     // Membership's tables and the outbox. Those from X to Z are a board's, and can be had again.
@@ -87,7 +97,7 @@ fn a_device_that_has_stopped_for_damage_can_export_its_other_unsent_edits() {
     let alice = relays.user("alice");
     let groups = [alice.group_with(&[]), alice.group_with(&[])];
     relays.kill(0..5);
-    groups.iter().for_each(|group| _ = alice.unconfirmed(&["board", "set", group, "unsent", "1"]));
+    groups.iter().for_each(|group| import_offline(&relays, &alice, group, "1"));
     let (key, value) = SqliteStorage::open(&alice.path).unwrap().scan(b"o").unwrap().remove(0);
     let other = groups.iter().find(|group| !group.starts_with(&hex::encode(&key[1..33]))).unwrap();
     change_rows(&alice, Batch::from([(key, Some(flipped(&value, 0)))]));
@@ -101,7 +111,8 @@ fn unsent_work_outlasts_damage_to_any_other_row() {
     let group = alice.group_with(&[&bob]);
     alice.set(&group, "saved", "1");
     relays.kill(0..5);
-    alice.unconfirmed(&["board", "set", &group, "unsent", "2"]);
+    import_offline(&relays, &alice, &group, "2");
+    alice.unconfirmed(&["board", "set", &group, "waiting", "3"]);
     let (file, content) = (relays.path("file").display().to_string(), "0123456789".repeat(2_000));
     std::fs::write(&file, &content).unwrap();
     let attachment = alice.unconfirmed(&["attachment", "add", &group, &file]);
@@ -112,7 +123,7 @@ fn unsent_work_outlasts_damage_to_any_other_row() {
         copy_folder(&alice.path, &copy.path);
         change_rows(&copy, Batch::from([(key.clone(), Some(flipped(&value, 0)))]));
         let export = copy.run(&["board", "export", &group]);
-        assert_eq!(export.stdout, r#"{"saved":"1","unsent":"2"}"#, "row {key:?}: {export:?}");
+        assert_eq!(export.stdout, r#"{"saved":"1","unsent":"2","waiting":"3"}"#, "row {key:?}: {export:?}");
         if export.stderr.contains("what is left") {
             // An edit is both in the outbox and in the stored board, but the command cannot know what the row held.
             assert_eq!(export.code == Some(0), !export.stderr.contains("may be missing"));
@@ -129,7 +140,7 @@ fn unsent_work_outlasts_damage_to_any_other_row() {
     copy.refused(&export, "may be missing");
     relays.restart(0..5);
     bob.ok(&["board", "import", &group, &file]);
-    assert_eq!(bob.board(&group), json!({ "saved": "1", "unsent": "2" }));
+    assert_eq!(bob.board(&group), json!({ "saved": "1", "unsent": "2", "waiting": "3" }));
 }
 
 #[test]
@@ -159,7 +170,7 @@ fn a_key_that_changed_before_the_upgrade_stops_the_device() {
     let alice = relays.user("alice");
     let group = alice.group_with(&[]);
     relays.kill(0..5);
-    alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    import_offline(&relays, &alice, &group, "1");
     // Format 3 had checksums and no census.
     change_rows(&alice, Batch::from([(b"v".to_vec(), Some(vec![3])), (b"z".to_vec(), None)]));
     let (key, value) = SqliteStorage::open(&alice.path).unwrap().scan(b"o").unwrap().remove(0);

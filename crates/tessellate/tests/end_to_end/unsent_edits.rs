@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tessellate_sdk::document_of;
-use tessellate_sdk::yrs::{Doc, Map, ReadTxn, Transact};
+use tessellate_sdk::yrs::{Map, ReadTxn, Transact};
 
 use crate::harness::{Home, Relays, eventually};
 
@@ -12,43 +12,91 @@ fn set_offline(home: &Home, group: &str, key: &str, value: &str) {
 
 const KEYS: [&str; 2] = ["0", "1"];
 
-/// Bob replaces values of Alice's that he has not read. Hers have the highest of the ordinary client ids.
-fn set_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
+/// Bob replaces values that he has seen, and relays save that during commands on another group.
+fn save_offline_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
+    let other = bob.group_with(&[]);
+    KEYS.iter().for_each(|key| alice.set(group, key, "old"));
     bob.board(group);
-    let older = Doc::with_client_id(u32::MAX.into());
-    let (map, mut change) = (older.get_or_insert_map("board"), older.transact_mut());
-    KEYS.iter().for_each(|key| _ = map.insert(&mut change, *key, "old"));
-    let file = relays.path("older").display().to_string();
-    std::fs::write(&file, change.encode_update_v1()).unwrap();
-    alice.ok(&["board", "import", group, &file]);
     relays.kill(0..5);
     KEYS.iter().for_each(|key| set_offline(bob, group, key, "new"));
-    set_offline(bob, group, "last", "new");
     relays.restart(0..5);
-}
-
-/// Has relays save those edits by a command on another group, which does not sync their board.
-fn save_unread_keys(relays: &mut Relays, [alice, bob]: [&Home; 2], group: &str) {
-    let other = bob.group_with(&[]);
-    set_unread_keys(relays, [alice, bob], group);
     eventually(|| {
         bob.set(&other, "key", "value");
-        alice.board(group)["last"] == "new"
+        alice.board(group) == json!({ "0": "new", "1": "new" })
     });
 }
 
+fn unset_offline(home: &Home, group: &str, key: &str) {
+    home.run(&["board", "unset", group, key, "--timeout", "0.2"]).expect(3);
+}
+
 #[test]
-fn an_offline_edit_replaces_an_older_value_that_its_device_had_not_read() {
+fn an_offline_edit_erases_no_value_that_its_device_had_not_seen_and_is_kept_instead() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    set_unread_keys(&mut relays, [&alice, &bob], &group);
+    ["seen", "changed", "deleted"].iter().for_each(|key| alice.set(&group, key, "old"));
+    bob.board(&group);
+    alice.set(&group, "earlier", "hers");
+    relays.kill(0..5);
+    let keys = ["seen", "changed", "earlier", "equal", "deleted", "taken back", "short-lived"];
+    keys.iter().for_each(|key| set_offline(&bob, &group, key, "his"));
+    keys[4..].iter().for_each(|key| unset_offline(&bob, &group, key));
+    let his = r#"{"changed":"his","earlier":"his","equal":"his","seen":"his"}"#;
+    assert_eq!(bob.unconfirmed(&["board", "show", &group, "--json"]), his);
+    let file = relays.path("export").display().to_string();
+    bob.unconfirmed(&["board", "export", &group, "--yjs", "--output", &file]);
+    let document = document_of(std::fs::read(&file).unwrap()).unwrap();
+    assert_eq!(document.get_or_insert_map("board").get(&document.transact(), "seen"), Some("his".into()));
+
+    relays.restart(0..5);
+    ["changed", "taken back"].iter().for_each(|key| alice.set(&group, key, "hers"));
+    alice.set(&group, "equal", "his");
+    bob.refused(&["sync"], "an earlier `set` of `changed` was not made");
+    let saved =
+        json!({ "changed": "hers", "earlier": "hers", "equal": "his", "seen": "his", "taken back": "hers" });
+    [&alice, &bob].iter().for_each(|home| assert_eq!(home.board(&group), saved));
+    assert_eq!(bob.ok(&["board", "export", &group]), his.replace('}', r#","taken back":"hers"}"#));
+    bob.ok(&["board", "discard", &group]);
     bob.ok(&["sync"]);
-    let board = alice.board(&group);
-    assert!(KEYS.iter().all(|key| board[key] == "new"), "an older value has won");
-    alice.set(&group, "0", "later");
+}
+
+#[test]
+fn an_offline_edit_waits_while_only_two_relays_that_lack_a_saved_value_are_in_reach() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    relays.kill(0..5);
+    set_offline(&bob, &group, "key", "his");
+    relays.restart(2..5);
+    alice.set(&group, "key", "hers");
+    relays.kill(2..5);
+    relays.restart(0..2);
+    bob.set(&group, "other", "his");
+    relays.restart(2..5);
+    bob.refused(&["sync"], "was not made");
+    assert_eq!(alice.board(&group), json!({ "key": "hers", "other": "his" }));
+}
+
+/// A known issue: beside two relays a `set` has to be saved at once, so it cannot wait to be compared.
+#[test]
+#[should_panic(expected = "the later value is gone")]
+fn a_set_and_unset_beside_two_relays_leave_a_value_that_the_others_save_later() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    relays.wait_until_repaired();
+    relays.kill(2..5);
+    bob.set(&group, "key", "his");
+    bob.ok(&["board", "unset", &group, "key"]);
+    relays.kill(0..2);
+    relays.restart(2..5);
+    alice.set(&group, "key", "hers");
+    relays.restart(0..2);
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group)["0"], "later");
+    assert_eq!(bob.board(&group), json!({ "key": "hers" }), "the later value is gone");
 }
 
 #[test]
@@ -70,21 +118,36 @@ fn an_offline_edit_fills_a_key_whose_unread_value_was_deleted() {
 }
 
 #[test]
-fn an_offline_edit_replaces_earlier_offline_ones_of_its_own_and_of_others() {
+fn an_offline_edit_replaces_earlier_ones_of_its_own() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     alice.set(&group, "key", "base");
     bob.board(&group);
     relays.kill(0..5);
-    set_offline(&alice, &group, "key", "hers");
-    std::thread::sleep(std::time::Duration::from_secs(3));
     ["1", "2", "3"].iter().for_each(|value| set_offline(&bob, &group, "key", value));
     set_offline(&bob, &group, "gone", "soon");
-    bob.run(&["board", "unset", &group, "gone", "--timeout", "0.2"]).expect(3);
+    unset_offline(&bob, &group, "gone");
     relays.restart(0..5);
-    [&alice, &bob].iter().for_each(|home| _ = home.ok(&["sync"]));
+    bob.ok(&["sync"]);
     [&alice, &bob].iter().for_each(|home| assert_eq!(home.board(&group), json!({ "key": "3" })));
+}
+
+#[test]
+fn changes_and_attachments_follow_an_offline_edit() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (group, file) = (alice.group_with(&[]), relays.path("file").display().to_string());
+    std::fs::write(&file, "content").unwrap();
+    alice.set(&group, "key", "secret");
+    relays.kill(0..5);
+    set_offline(&alice, &group, "key", "public");
+    let attachment = alice.unconfirmed(&["attachment", "add", &group, &file]);
+    alice.unconfirmed(&["group", "add", &group, &bob.user]);
+    relays.restart(0..5);
+    alice.ok(&["sync"]);
+    assert_eq!(bob.board(&group), json!({ "key": "public" }));
+    assert_eq!(bob.ok(&["attachment", "get", &group, &attachment]), "content");
 }
 
 #[test]
@@ -92,7 +155,7 @@ fn a_saved_offline_edit_is_not_repeated_over_later_ones() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    save_unread_keys(&mut relays, [&alice, &bob], &group);
+    save_offline_keys(&mut relays, [&alice, &bob], &group);
     alice.set(&group, KEYS[0], "later");
     alice.ok(&["board", "unset", &group, KEYS[1]]);
     let expected = alice.board(&group);
@@ -105,7 +168,7 @@ fn a_saved_offline_edit_is_not_called_refused_after_a_demotion() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    save_unread_keys(&mut relays, [&alice, &bob], &group);
+    save_offline_keys(&mut relays, [&alice, &bob], &group);
     alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
     bob.ok(&["sync"]);
 }

@@ -3,7 +3,7 @@
 //! The author is destroyed the moment that the call says that all is saved. A member that was away must then get the work.
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{Error, KeyEdit, Postponed, VersionId, WorkSoFar, subdocument_board};
+use tessellate_device::{Condition, Error, KeyEdit, Postponed, VersionId, WorkSoFar, subdocument_board};
 use tessellate_sim::{Dev, World, nth_board, relay};
 use tessellate_wire::{BlobId, BoardId, GroupId};
 
@@ -109,7 +109,10 @@ impl Scene {
             Kind::Postponed => {
                 let edit = KeyEdit { map: "map".into(), key: KEY.into(), value: Some("1".into()) };
                 world.act(author, |core| {
-                    core.postpone(board, Postponed { edit, ids: vec!["1".into()], contest: None })
+                    core.postpone(
+                        board,
+                        Postponed { edit, ids: vec!["1".into()], condition: Condition::Always },
+                    )
                 });
             }
             Kind::Attachment => {

@@ -146,11 +146,12 @@ fn so_it_does_with_one_that_was_made_beside_one_relay() {
 }
 
 fn find_postponed_edit_made_beside(relays: usize) {
-    use tessellate_device::{KeyEdit, Postponed};
+    use tessellate_device::{Condition, KeyEdit, Postponed};
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some("1".into()) };
-    let (board, ready) = (group.first_board(), [Postponed { edit, ids: vec!["1".into()], contest: None }]);
+    let (board, ready) =
+        (group.first_board(), [Postponed { edit, ids: vec!["1".into()], condition: Condition::Always }]);
     world.act(bob, |core| core.postpone(board, ready[0].clone()));
     world.run_for(seconds(1));
     let backup = world.copy_device(bob);
@@ -180,7 +181,7 @@ fn find_postponed_edit_made_beside(relays: usize) {
 
     // A question may meet no evidence, and is then repeated. Nobody has made the second edit.
     let edit = KeyEdit { map: "map".into(), key: "other".into(), value: Some("2".into()) };
-    let both = [ready[0].clone(), Postponed { edit, ids: vec!["2".into()], contest: None }];
+    let both = [ready[0].clone(), Postponed { edit, ids: vec!["2".into()], condition: Condition::Always }];
     world.isolate(backup);
     assert_eq!(world.act(backup, |core| core.refuse_postponed(board, &both, &[])), Ok(true));
     world.run_for(seconds(1));
@@ -234,68 +235,4 @@ fn a_former_members_export_has_the_edits_that_turned_out_to_be_saved() {
     let device = world.device(backup);
     assert!(!device.has_unsaved_work());
     boards.iter().for_each(|id| assert_eq!(device.export_without_refused(*id), device.export(*id)));
-}
-
-#[test]
-#[should_panic(expected = "the later value is gone")]
-fn an_offline_set_and_unset_leave_a_value_that_was_saved_later() {
-    use tessellate_device::{KeyEdit, Postponed};
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    world.isolate(bob);
-    world.restart(bob);
-    world.open(bob, group);
-    world.run_for(seconds(5));
-    for value in [Some("early".to_string()), None] {
-        let (ids, edit) =
-            (vec![format!("{value:?}")], KeyEdit { map: "map".into(), key: "key".into(), value });
-        let ready = [Postponed { edit, ids, contest: None }];
-        world.act(bob, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
-    }
-    world.run_for(seconds(5));
-    let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some("later".into()) };
-    let ready = [Postponed { edit, ids: vec!["later".into()], contest: None }];
-    world.act(ann, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
-    world.run_until("it is saved", |world| !world.device(ann).has_waiting_work());
-    assert!(world.board(ann, group).contains_key("key"));
-    world.heal();
-    world.run_for(seconds(60));
-    assert!(world.board(ann, group).contains_key("key"), "the later value is gone");
-}
-
-/// An open bug.
-#[test]
-#[should_panic(expected = "the earlier value has won")]
-fn an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones() {
-    set_after_a_clock_that_is_ahead(false);
-}
-
-/// An open bug. Its device cannot tell the jump from a long absence.
-#[test]
-#[should_panic(expected = "the earlier value has won")]
-fn nor_does_one_by_a_clock_that_has_jumped_offline() {
-    set_after_a_clock_that_is_ahead(true);
-}
-
-fn set_after_a_clock_that_is_ahead(jumps_offline: bool) {
-    use tessellate_device::{KeyEdit, Postponed};
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    if jumps_offline {
-        world.isolate(bob);
-    }
-    world.jump_clock(bob, 365 * 86_400, ms(0));
-    world.run_for(seconds(20));
-    [ann, bob].into_iter().for_each(|device| world.isolate(device));
-    for (device, value) in [(bob, "early"), (ann, "later")] {
-        world.restart(device);
-        world.open(device, group);
-        world.run_for(seconds(60));
-        let edit = KeyEdit { map: "map".into(), key: "key".into(), value: Some(value.into()) };
-        let ready = [Postponed { edit, ids: vec![value.into()], contest: None }];
-        world.act(device, |core| core.make_postponed(group.first_board(), &ready)).unwrap();
-    }
-    world.heal();
-    world.run_for(seconds(60));
-    assert_eq!(world.board(bob, group)["key"], "later", "the earlier value has won");
 }

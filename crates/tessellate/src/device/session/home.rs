@@ -94,7 +94,8 @@ impl Session {
         notices: watch::Receiver<Notices>,
     ) -> Result<Session, Error> {
         let waiting_at_start = count_waiting(&client)?;
-        Ok(Session { client, relay_names, deadline, waiting_at_start, notices, boards: Default::default() })
+        let (boards, postponing) = Default::default();
+        Ok(Session { client, relay_names, deadline, waiting_at_start, notices, boards, postponing })
     }
 
     async fn run(
@@ -102,7 +103,8 @@ impl Session {
         home: &Path,
         work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let mut result = upgrade::convert(home, &self.client).and_then(|()| work(&self)).await;
+        let mut result =
+            upgrade::convert(home, &self.client).and_then(|()| self.sending_postponed(work(&self))).await;
         let is_outside = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::NotMember));
         if is_outside {
             // News of a revocation can come after that of the removal.

@@ -3,13 +3,13 @@
 mod home;
 mod listed;
 mod notices;
+mod postponed;
 mod titles;
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tessellate_sdk::{
     Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
@@ -24,7 +24,6 @@ pub use self::home::{
     write_private,
 };
 use self::notices::Notices;
-use crate::output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -45,6 +44,8 @@ pub struct Session {
     notices: watch::Receiver<Notices>,
     /// They stay open to the end, since relays may have asked for a snapshot.
     boards: Mutex<Vec<Board>>,
+    /// Held while postponed edits are made or refused, so that none is refused twice.
+    postponing: tokio::sync::Mutex<()>,
 }
 
 impl Session {
@@ -86,6 +87,9 @@ impl Session {
             return Ok(None);
         }
         let is_read = self.wait_until(self.halfway(), self.read(&board)).await?.is_some();
+        if board.status()?.is_synced {
+            self.wait_until(self.halfway(), self.send_postponed(|other| other.group == id.group)).await?;
+        }
         Ok(Some((board, is_read)))
     }
 
@@ -176,9 +180,7 @@ impl Session {
     }
 
     pub async fn sync_everything(&self) -> anyhow::Result<()> {
-        for id in self.client.boards_with_postponed()? {
-            self.confirm_postponed(id).await?;
-        }
+        self.confirm(self.send_postponed(|_| true)).await?;
         self.confirm(sync_and_flush_all(&self.client)).await
     }
 
@@ -204,60 +206,7 @@ impl Session {
         Ok(())
     }
 
-    pub async fn confirm_postponed_in(&self, group: GroupId) -> anyhow::Result<()> {
-        for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group) {
-            self.confirm_postponed(id).await?;
-        }
-        Ok(())
-    }
-
-    async fn confirm_postponed(&self, id: BoardId) -> anyhow::Result<()> {
-        if self.send_postponed(id, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
-    }
-
-    /// Reads the board for its postponed edits, and returns whether it could.
-    async fn send_postponed(&self, id: BoardId, needs_majority: bool) -> anyhow::Result<bool> {
-        let board = self.client.open_board(id)?;
-        // A relay is also cut off for a moment as the others return, and may lack what they hold.
-        let sync_by =
-            match self.client.postponed(id)?.iter().any(|it| it.edit.value.is_some() && it.contest.is_none())
-            {
-                _ if needs_majority => self.deadline,
-                true => self.halfway(),
-                false => Instant::now(),
-            };
-        let mut sync = self.wait_until(sync_by, self.sync_ahead_of_changes(&board).map(Ok)).await?;
-        if sync.is_none() {
-            if needs_majority {
-                return Ok(false);
-            }
-            let Some(read) = self.wait_until(self.deadline, self.read(&board).map(Ok)).await? else {
-                return Ok(false);
-            };
-            sync = read.err().map(Err);
-        }
-        if let Some(cause) = board.send_postponed(sync, self.halfway()).await? {
-            output::note(format!("note: an earlier edit was refused: {cause}"));
-        }
-        Ok(true)
-    }
-
-    /// [`Board::sync`] also waits for the device's changes to the group, and a leave waits for postponed edits.
-    async fn sync_ahead_of_changes(&self, board: &Board) -> Result<(), Error> {
-        let group = Some(board.id().group);
-        let has_change = || {
-            self.client.changes().map(|all| all.iter().any(|it| it.group == group && it.outcome.is_none()))
-        };
-        let read = async {
-            while !(board.status()?.is_synced && has_change()?) {
-                sleep(POLL_INTERVAL).await;
-            }
-            Ok(())
-        };
-        tokio::select! { biased; synced = board.sync() => synced, read = read => read }
-    }
-
-    fn open_board(&self, id: BoardId) -> Result<Board, Error> {
+    pub fn open_board(&self, id: BoardId) -> Result<Board, Error> {
         self.boards.lock().expect("nothing panics under it").push(self.client.open_board(id)?);
         self.client.open_board(id)
     }
@@ -282,11 +231,6 @@ impl Session {
     /// A device that has yet to find its Welcome must not report that it is no member, even if it was once
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
-        for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group.id()) {
-            if !self.send_postponed(id, false).await? {
-                return Ok(false);
-            }
-        }
         let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
         Ok(group.info()?.is_some_and(|info| !is_outside(info.status))
             || self.wait_until(self.deadline, group.sync()).await?.is_some())

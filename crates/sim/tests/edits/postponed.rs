@@ -1,0 +1,108 @@
+//! Edits of a key that are made with no relay in reach, as the command line postpones them.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Condition, KeyEdit, Postponed};
+use tessellate_sim::{Dev, World, ms};
+use tessellate_wire::{GroupId, decode, encode};
+
+use crate::team;
+
+fn key_edit(value: Option<&str>) -> KeyEdit {
+    KeyEdit { map: "map".into(), key: "key".into(), value: value.map(String::from) }
+}
+
+fn postpone(world: &mut World, device: Dev, group: GroupId, value: Option<&str>) {
+    let (board, edit, ids) = (group.first_board(), key_edit(value), vec![format!("{device:?} {value:?}")]);
+    world.act(device, |core| {
+        let condition = core.if_unchanged(board, edit.map_key()).unwrap();
+        core.postpone(board, Postponed { edit, ids, condition })
+    });
+}
+
+/// Returns those that were overtaken.
+fn send(world: &mut World, device: Dev, group: GroupId) -> Vec<KeyEdit> {
+    let board = group.first_board();
+    world.run_for(Duration::from_secs(60));
+    assert!(world.device(device).board_status(board).is_synced);
+    let overtaken = world.act(device, |core| core.make_postponed(board, &core.postponed(board)?)).unwrap();
+    world.run_until("all is saved", |world| !world.device(device).has_waiting_work());
+    world.run_for(Duration::from_secs(5));
+    overtaken
+}
+
+#[test]
+fn an_offline_set_and_unset_leave_a_value_that_was_saved_later() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    [Some("early"), None].into_iter().for_each(|value| postpone(&mut world, bob, group, value));
+    world.set(ann, group, "key", "later");
+    world.heal();
+    assert_eq!(send(&mut world, bob, group), [key_edit(None)]);
+    assert_eq!(world.board(ann, group)["key"], "later");
+    assert!(!world.device(bob).has_unsaved_work());
+}
+
+#[test]
+fn an_offline_set_by_a_clock_that_is_a_year_ahead_does_not_outrank_later_ones() {
+    set_after_a_clock_that_is_ahead(false);
+}
+
+#[test]
+fn nor_does_one_by_a_clock_that_has_jumped_offline() {
+    set_after_a_clock_that_is_ahead(true);
+}
+
+fn set_after_a_clock_that_is_ahead(jumps_offline: bool) {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    if jumps_offline {
+        world.isolate(bob);
+    }
+    world.jump_clock(bob, 365 * 86_400, ms(0));
+    world.run_for(Duration::from_secs(20));
+    [ann, bob].into_iter().for_each(|device| world.isolate(device));
+    for (device, value) in [(bob, "early"), (ann, "later")] {
+        world.restart(device);
+        world.open(device, group);
+        world.run_for(Duration::from_secs(60));
+        postpone(&mut world, device, group, Some(value));
+    }
+    world.heal();
+    assert_eq!(send(&mut world, ann, group), []);
+    assert_eq!(send(&mut world, bob, group), [key_edit(Some("early"))]);
+    [ann, bob].into_iter().for_each(|device| assert_eq!(world.board(device, group)["key"], "later"));
+    assert_eq!(world.device(bob).board_status(group.first_board()).refused, 1);
+}
+
+#[test]
+fn an_add_waits_for_the_edit_that_replaces_a_value() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    let [newcomer] = world.add_users();
+    world.set(ann, group, "key", "secret");
+    world.run_for(Duration::from_secs(5));
+    postpone(&mut world, ann, group, Some("public"));
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(newcomer)], role: Role::Editor });
+    world.run_for(Duration::from_secs(120));
+    assert!(!world.is_member(newcomer, group));
+    send(&mut world, ann, group);
+    world.await_outcome(ann, add).unwrap();
+}
+
+#[test]
+fn an_edit_that_release_0_7_has_postponed_replaces_any_value_and_so_does_its_successor() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let old: Postponed = decode(&encode(&(key_edit(Some("first")), vec!["1"], None::<()>))).unwrap();
+    assert_eq!(old.condition, Condition::Always);
+    world.isolate(bob);
+    world.act(bob, |core| core.postpone(group.first_board(), old));
+    postpone(&mut world, bob, group, Some("second"));
+    world.set(ann, group, "key", "unread");
+    world.heal();
+    assert_eq!(send(&mut world, bob, group), []);
+    assert_eq!(world.board(ann, group)["key"], "second");
+}
