@@ -712,20 +712,6 @@ test('each restore by another program shows its version too', () =>
     await playHistory(seed, plainly);
   }));
 
-test('two restores at once bring a nested type back once', { todo: 'a known issue' }, async () => {
-  const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
-  const [list, updates] = [provider.doc.getArray('list'), [] as Uint8Array[]];
-  list.push([new Y.Text('Launch')]);
-  await provider.whenSaved();
-  const id = await provider.board.saveVersion('Whole');
-  list.delete(0);
-  await provider.whenSaved();
-  while (updates.length < 2) await provider.restoreVersionWith(id, (update) => updates.push(update));
-  for (const update of updates) Y.applyUpdate(provider.doc, update);
-  await provider.whenSaved();
-  assert.deepEqual(list.toJSON(), ['Launch']);
-});
-
 test('Undo takes back a restore whose shape its user has deleted and brought back since', async () => {
   const { ada, restore, shows, first } = await withVersions();
   ada.delete();

@@ -57,5 +57,11 @@ pub const HEAD_START: Duration = Duration::from_secs(3);
 pub const DATED_WITHIN: Duration = Duration::from_secs(10);
 /// One of the only three relays in reach is still catching up: edits stop waiting for the device's own removal.
 pub const BARE_MAJORITY_READY_WITHIN: Duration = Duration::from_secs(8);
+/// A bid to restore has not been renewed: others end it.
+pub const BID_LASTS: Duration = Duration::from_secs(30);
+/// A bid has yet to be saved and followed by a sync: the restore goes ahead without that.
+pub const BID_CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+/// A restore waits for its turn: the device looks again.
+pub const TURN_REVIEWED_EVERY: Duration = Duration::from_millis(25);
 /// Work still waits for the device's own removal: it asks whether the cells that this needs have a majority.
 pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);

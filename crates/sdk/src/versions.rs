@@ -1,7 +1,24 @@
 //! A board's versions: copies of it as it once was.
 
+use crate::options::fresh_random;
 use crate::shared::Core;
 use crate::{Board, Client, EditId, Result, Version, VersionId};
+
+/// Ends a restore's turn, however the call ends.
+struct Turn<'a> {
+    board: &'a Board,
+    number: u32,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        // An error means that the whole client is closed, and the bid then lapses.
+        let _ = self.board.shared().act(|state| {
+            state.device.end_restore(self.board.id(), self.number);
+            Ok(())
+        });
+    }
+}
 
 impl Client {
     /// Waits until each version that this device has begun is saved or refused.
@@ -40,9 +57,17 @@ impl Board {
 
     /// Makes the edit after which the board shows what the version does, with its attachments. `None` if it does
     /// already, and that is saved.
-    /// Edits that this device has yet to read merge with it, so [sync](Board::sync) first to undo them too.
+    /// Edits that this device has yet to read merge with it, so [sync](Board::sync) first to undo them too. On a synced
+    /// board it first waits for any restore that another device has begun.
     pub async fn restore_version(&self, version: VersionId) -> Result<Option<EditId>> {
+        // Nobody else should wait for the download.
+        self.version(version).await?;
+        let turn = Turn { board: self, number: u32::from_le_bytes(fresh_random()) };
+        self.shared().act(|state| Ok(state.device.queue_restore(self.id(), turn.number)?))?;
         self.retry(|device| {
+            if !device.may_restore(self.id(), turn.number)? {
+                return Ok(None);
+            }
             let Some(update) = device.prepare_restore(self.id(), version)? else { return Ok(None) };
             let made = device.apply_difference(self.id(), Some(update))?;
             Ok(Some(made.or_else(|| device.last_unsaved_edit(self.id()))))

@@ -1,4 +1,5 @@
 import { ObservableV2 } from 'lib0/observable';
+import { uint32 } from 'lib0/random';
 import { Awareness } from 'y-protocols/awareness';
 import * as Y from 'yjs';
 
@@ -28,6 +29,9 @@ const resetFor = new Set<string>();
 
 /** By the options with which one provider makes another for a subdocument. */
 const makers = new WeakMap<object, SyncedSubdocuments | undefined>();
+
+/** The version that a board was kept as before a restore, or a function that keeps it once the restore has its turn. */
+export type KeptAs = VersionId | (() => Promise<VersionId | undefined>);
 
 /** `connecting` also covers being offline, since the device keeps trying. */
 export type Status = 'connected' | 'connecting' | 'disconnected';
@@ -74,7 +78,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
-  /** Restores take turns, since two that start from one state would both insert what it lacks. */
+  /** So that its restores are made in the order of their calls. */
   private lastRestore: Promise<void> = Promise.resolve();
   private readonly courier: Courier;
   /** Each runs after every change until it returns true. */
@@ -241,26 +245,29 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
    * Like {@link Board.restoreVersion}, but as a transaction of the document with this origin, which an undo manager can
    * track. If the board was kept as a version first, `keptAs` names that, and nothing written after it is deleted.
    */
-  restoreVersion(id: VersionId, origin: unknown = null, keptAs?: VersionId): Promise<void> {
+  restoreVersion(id: VersionId, origin: unknown = null, keptAs?: KeptAs): Promise<void> {
     return this.restoreVersionWith(id, (update) => Y.applyUpdate(this.doc, update, origin), keptAs);
   }
 
   /** The same, but `apply` puts the update into the document, so that it can change more in the same transaction. */
-  async restoreVersionWith(
-    id: VersionId,
-    apply: (update: Uint8Array) => void,
-    keptAs?: VersionId,
-  ): Promise<void> {
-    check.text({ id }, { keptAs });
+  async restoreVersionWith(id: VersionId, apply: (update: Uint8Array) => void, keptAs?: KeptAs): Promise<void> {
+    check.text({ id }, typeof keptAs === 'function' ? {} : { keptAs });
     const expectConnected = () => {
       if (!this.courier.isConnected)
         throw new TessellateError('invalid', 'only a connected provider can restore a version');
     };
     expectConnected();
     const restored = this.lastRestore.then(async () => {
-      const update = await this.client.tab.call('prepareRestore', this.board.id, id, keptAs);
-      expectConnected();
-      apply(update);
+      const [{ tab }, turn] = [this.client, uint32()];
+      try {
+        if (typeof keptAs === 'function') await tab.call('takeTurn', this.board.id, id, turn);
+        const kept = typeof keptAs === 'function' ? await keptAs() : keptAs;
+        const update = await tab.call('prepareRestore', this.board.id, id, kept, turn);
+        expectConnected();
+        apply(update);
+      } finally {
+        this.endTurnOnceStored(turn);
+      }
     });
     this.lastRestore = restored.catch(() => undefined);
     return restored;
@@ -297,6 +304,18 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.client.off('connectivity', this.refresh);
     this.client.tab.onClose.delete(this.release);
     super.destroy();
+  }
+
+  /** The next restore must find this one's copies. */
+  private endTurnOnceStored(turn: number): void {
+    const [{ tab }, isStored] = [this.client, this.courier.markStored()];
+    this.waits.add(() => {
+      if (!(isStored() || this.isDestroyed || this.saveState === 'refused' || tab.closedBy)) return false;
+      // If that fails, the turn runs out by itself.
+      tab.call('endRestore', this.board.id, turn).catch(() => undefined);
+      return true;
+    });
+    this.endWaits();
   }
 
   private readonly provide = (board: BoardId, subdoc: Y.Doc): TessellateProvider => {

@@ -39,6 +39,22 @@ impl Core {
         Ok(self.device.is_version_saved(parse_board(board)?, id.parse()?)?)
     }
 
+    #[wasm_bindgen(js_name = queueRestore)]
+    pub fn queue_restore(&mut self, board: &str, turn: u32) -> Result<()> {
+        Ok(self.device.queue_restore(parse_board(board)?, turn)?)
+    }
+
+    #[wasm_bindgen(js_name = mayRestore)]
+    pub fn may_restore(&self, board: &str, turn: u32) -> Result<bool> {
+        Ok(self.device.may_restore(parse_board(board)?, turn)?)
+    }
+
+    #[wasm_bindgen(js_name = endRestore)]
+    pub fn end_restore(&mut self, board: &str, turn: u32) -> Result<()> {
+        self.device.end_restore(parse_board(board)?, turn);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = prepareRestore)]
     pub fn prepare_restore(
         &mut self,

@@ -82,6 +82,7 @@ pub struct Device<S, D> {
     renewal: tokens::Renewal,
     /// When a closed board may next be opened for a renewal of its snapshot.
     renewal_retries: Map<BoardId, Time>,
+    restores: BTreeMap<BoardId, versions::turns::Turns>,
     /// Own versions whose uploads relays have refused.
     refused_versions: BTreeSet<crate::VersionId>,
     /// Those found unsaved since the last turn. Each that is awaited is asked about after every turn.
@@ -276,6 +277,7 @@ impl<S: Store, D: Document> Device<S, D> {
             withheld: BTreeMap::new(),
             renewal: Default::default(),
             renewal_retries: Map::default(),
+            restores: BTreeMap::new(),
             refused_versions: BTreeSet::new(),
             awaited_versions: BTreeSet::new(),
             doubtful_uploads: Map::default(),

@@ -272,6 +272,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.attend_to_board(id);
                 self.advance_board_check(id);
                 self.advance_renewals(id);
+                self.advance_turns(id);
                 permit = self.permit(id);
             }
             Topic::Blob(id, blob) => {

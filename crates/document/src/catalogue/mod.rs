@@ -13,6 +13,7 @@ mod marks;
 mod notes;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::BTreeMap;
 

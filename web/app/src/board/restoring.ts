@@ -23,16 +23,22 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     // Nothing is kept for a version that cannot be had.
     Y.applyUpdate(version, await board.version(id));
     expectNoOutage();
-    // A full board must be restorable too.
-    const keptAs = await board.saveVersion('Before restoring').catch((error: unknown) => {
+    let images: Promise<StoredImage[]> = Promise.resolve([]);
+    // It follows any other restore, whose copies would otherwise be spared as later work.
+    const keep = async () => {
       expectNoOutage();
-      const question = 'The board as it is now could not be kept as a version. Restore anyway?';
-      if (!provider.writable || !confirm(question)) throw error;
-      return undefined;
-    });
-    expectNoOutage();
-    const images = storeDoomedImages(provider, version);
-    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update), keptAs);
+      // A full board must be restorable too.
+      const keptAs = await board.saveVersion('Before restoring').catch((error: unknown) => {
+        expectNoOutage();
+        const question = 'The board as it is now could not be kept as a version. Restore anyway?';
+        if (!provider.writable || !confirm(question)) throw error;
+        return undefined;
+      });
+      expectNoOutage();
+      images = storeDoomedImages(provider, version);
+      return keptAs;
+    };
+    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update), keep);
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
     for (const event of OUTAGE_EVENTS) provider.off(event, noteOutage);

@@ -1,5 +1,7 @@
 // What a tab can ask about a board's versions.
 
+import { uint32 } from 'lib0/random';
+
 import { TessellateError } from '../errors.js';
 import type { BoardId, Version, VersionId } from '../types.js';
 import type { Core } from './core.js';
@@ -23,6 +25,21 @@ export function makeVersionCalls(
   };
   const saved = (board: BoardId, id: VersionId) =>
     answer((core) => (core.isVersionSaved(board, id) ? id : undefined));
+  const endRestore = (board: BoardId, turn: number) => driver.act((core) => core.endRestore(board, turn));
+  /** Runs `work` once no other restore is under way. The turn goes on unless that fails. */
+  const inTurn = async <T>(board: BoardId, id: VersionId, turn: number, work: () => T | Promise<T>) => {
+    try {
+      openBoard(board).expectCaughtUp();
+      // Nobody else should wait for the download.
+      await answer((core) => core.version(board, id));
+      driver.act((core) => core.queueRestore(board, turn));
+      await answer((core) => core.mayRestore(board, turn) || undefined);
+      return await work();
+    } catch (error) {
+      endRestore(board, turn);
+      throw error;
+    }
+  };
 
   return {
     versions: (board: BoardId) =>
@@ -44,29 +61,33 @@ export function makeVersionCalls(
         };
         return saved(board, once(make));
       }),
-    prepareRestore: (board: BoardId, id: VersionId, keptAs: VersionId | undefined) =>
-      openBoard(board).afterReading(async () => {
-        openBoard(board).expectCaughtUp();
-        const prepared = await answer((core) => {
-          const update = core.prepareRestore(board, id, keptAs);
-          // The page makes the edit, which leaves out what the board has already.
-          if (update) openBoard(board).relyOnContent();
-          return update;
-        });
-        // The page would give the next host the edit, but not the attachments that have come back.
-        await driver.durableOrFull();
-        return prepared;
-      }),
+    takeTurn: (board: BoardId, id: VersionId, turn: number) =>
+      openBoard(board).afterReading(() => inTurn(board, id, turn, () => undefined)),
+    endRestore,
+    prepareRestore: (board: BoardId, id: VersionId, keptAs: VersionId | undefined, turn: number) =>
+      openBoard(board).afterReading(() =>
+        inTurn(board, id, turn, async () => {
+          const prepared = await answer((core) => {
+            const update = core.prepareRestore(board, id, keptAs);
+            // The page makes the edit, which leaves out what the board has already.
+            if (update) openBoard(board).relyOnContent();
+            return update;
+          });
+          // The page would give the next host the edit, but not the attachments that have come back.
+          await driver.durableOrFull();
+          return prepared;
+        }),
+      ),
     restoreVersion: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(async () => {
-        if (!once.hasRun) openBoard(board).expectCaughtUp();
-        // In one step, or a second call would prepare the same insertions.
-        await answer((core) => {
-          if (once.hasRun) return true;
+        const turn = uint32();
+        const restore = (core: Repeatable) => {
           const update = core.prepareRestore(board, id);
           if (update) once((core) => core.applyDifference(board, update));
           return update;
-        });
+        };
+        if (!once.hasRun) await inTurn(board, id, turn, () => answer(restore));
+        endRestore(board, turn);
         await openBoard(board).store(undefined);
       }),
     openVersion: (board: BoardId, id: VersionId) =>

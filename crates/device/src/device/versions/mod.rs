@@ -5,6 +5,7 @@ mod automatic;
 mod giving_up;
 mod making;
 mod refused;
+pub(super) mod turns;
 
 use std::collections::BTreeMap;
 

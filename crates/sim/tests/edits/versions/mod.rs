@@ -10,6 +10,7 @@ mod released;
 mod replaced_devices;
 mod restoring;
 mod seeded;
+mod turns;
 mod upgraded;
 
 use std::collections::BTreeMap;
