@@ -100,6 +100,63 @@ test('a guest reads no words that were deleted, whatever was done to their text 
   }
 });
 
+test('a stroke that is being drawn during a restore stays whole, and is one step of Undo', async () => {
+  const { ada, bo } = await withVersionOf((ada) => ada.type('1'));
+  const { mouse } = bo.page;
+  await bo.pickTool('freedraw');
+  await mouse.move(400, 200);
+  await mouse.down();
+  await mouse.move(450, 250, { steps: 10 });
+  await ada.seesShapes(['freedraw']);
+  await ada.type('2');
+  await bo.seesNotes('12');
+  await restore(ada);
+  await bo.seesNotes('1');
+  await mouse.move(700, 300, { steps: 20 });
+  await mouse.up();
+  const { shapes } = await agree([ada, bo]);
+  assert.deepEqual(
+    shapes.map(({ type, width, height }) => [type, width, height]),
+    [['freedraw', 300, 100]],
+  );
+  await bo.click('Undo');
+  await ada.seesShapes([]);
+});
+
+test('an image that is moved offline during a restore is whole in a version, which no later guest sees', async () => {
+  for (const closes of [false, true]) {
+    const { ada, bo, link } = await withVersionOf((ada) => ada.type('1'));
+    await pasteNoise(ada, [750, 400], 100);
+    await loadsImage(bo);
+    const [image] = (await agree([ada, bo])).shapes;
+    assert.ok(image, 'there is no image');
+    bo.line.cut();
+    const [x, y] = await middleOf(bo, image);
+    await drag(bo, [x, y], [x - 100, y]);
+    await bo.sees('On this device only');
+    if (closes) await goHome(bo);
+    await restore(ada);
+    await ada.seesShapes([]);
+    await ada.sees('Saved');
+    const { page: guest } = await program(world, link);
+    await becomes(guest, () => provider.doc.getMap('images').size, 0);
+    if (closes) await goHome(ada);
+    bo.line.mend();
+    if (closes) {
+      await guest.waitForFunction(() => provider.doc.getArray('changes').length > 0);
+      await ada.page.getByText('Board', { exact: true }).click();
+    }
+    await ada.click('History');
+    await ada.page.getByText('Changed during a restore').click();
+    await becomes(guest, () => provider.doc.getArray('changes').length, 0);
+    assert.deepEqual(await guest.evaluate(() => provider.board.versions()), []);
+    await ada.click('Restore');
+    await hasRestored(ada);
+    assert.equal((await ada.scene()).shapes[0]?.x, image.x - 100);
+    await loadsImage(await arrive(world, 'Cy', link));
+  }
+});
+
 test('a restore brings back a shape whose deleter reopens the board meanwhile', async () => {
   const { ada, bo } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
   await bo.seesShapes(['ellipse']);

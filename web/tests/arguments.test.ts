@@ -34,6 +34,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
       adding: [{}, [null, 5, { signal: {} }, { onProgress: true }]],
       range: [{}, [null, [0, 9], { start: -1 }, { end: '9' }, { end: NaN }]],
+      update: [new Uint8Array(2), [undefined, 'text', [0, 0]]],
       flag: [true, [null, 0, 'false']],
       signingOut: [{}, [null, true, { discardUnsaved: 'false' }]],
     };
@@ -50,7 +51,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       }],
       [board, Board.prototype, {
         rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes', 'adding'], attachmentStream: ['text', 'range'], attachment: ['text'], removeAttachment: ['text'],
-        saveVersion: ['text'], version: ['text'], restoreVersion: ['text'], openVersion: ['text'], deleteVersion: ['text'],
+        saveVersion: ['text'], extendVersion: ['text', 'update', 'text'], version: ['text'], restoreVersion: ['text'], openVersion: ['text'], deleteVersion: ['text'],
       }],
       [client.space(board.id), Space.prototype, { createBoard: ['text'] }],
     ];

@@ -7,6 +7,7 @@ import * as prng from 'lib0/prng';
 import { TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
+import { keepLateChanges } from '../app/src/board/late-changes.js';
 import { applyRestore } from '../app/src/board/restoring-edit.js';
 import { playSeeds } from './support/histories.js';
 import { startLoneClient } from './support/lone-client.js';
@@ -35,7 +36,7 @@ async function withVersions() {
       Y.applyUpdate(provider.doc, Y.encodeStateAsUpdate(member.shared));
       await provider.whenSaved();
     }
-    await provider.restoreVersionWith(id, (update) => apply(member.doc, version, update), keptAs);
+    await provider.restoreVersionWith(id, (update) => apply(member.doc, version, update, keptAs), keptAs);
     member.hear(member);
     return keptAs;
   };
@@ -44,7 +45,19 @@ async function withVersions() {
     meet(all);
     for (const member of all) assert.equal(member.words(id), words);
   };
-  return { all, ada, bo, save, restore, shows, first: await save(ada) };
+  /** Returns the shapes of each version that this makes. */
+  const keepLate = async (member: Member) => {
+    const earlier = new Set((await provider.board.versions()).map(({ id }) => id));
+    await keepLateChanges(provider.board, member.doc);
+    const made = (await provider.board.versions()).filter(({ id }) => !earlier.has(id));
+    const updates = await Promise.all(made.map(({ id }) => provider.board.version(id)));
+    return updates.map((update, at) => {
+      const reader = new Member(0);
+      Y.applyUpdate(reader.doc, update);
+      return { id: made[at]?.id ?? '', shapes: Object.fromEntries(reader.store.read()) };
+    });
+  };
+  return { all, ada, bo, save, restore, keepLate, shows, first: await save(ada) };
 }
 
 const write = (member: Member, originalText: string) =>
@@ -254,24 +267,44 @@ const shapesOf = ({ store }: Member) => Object.fromEntries(store.read());
 
 const TIMINGS = ['reaches the restorer first', 'crosses the restore', 'ends after the restore'] as const;
 
-test(
-  'a shape that is changed while a restore takes it off stays whole',
-  { todo: 'a known issue' },
-  async () => {
-    for (const timing of TIMINGS) {
-      const { all, ada, bo, restore, first } = await withLaterBox();
-      const wanted = shapesOf(ada);
+test('a shape that is changed while a restore takes it off is whole in a version', async () => {
+  for (const timing of TIMINGS) {
+    for (const [id, after] of [
+      ['box', { x: 2 }],
+      ['label', { strokeColor: 'green' }],
+    ] as const) {
+      const { all, ada, bo, restore, keepLate, first } = await withLaterBox();
+      const before = shapesOf(ada);
       await restore(ada, first, applyRestore, () => {
-        if (timing !== 'ends after the restore') change(bo, 'box', { x: 2 });
+        if (timing !== 'ends after the restore') change(bo, id, after);
         if (timing === 'reaches the restorer first') ada.hear(bo);
       });
       meet(all);
-      if (timing === 'ends after the restore') change(bo, 'box', { x: 2 });
+      if (timing === 'ends after the restore') change(bo, id, after);
       meet(all);
-      assert.deepEqual(shapesOf(ada), { ...wanted, box: { ...wanted.box, x: 2 } }, `the move ${timing}`);
+      const [restored, wanted] = [shapesOf(ada), { ...before, [id]: { ...before[id], ...after } }];
+      const [kept, ...further] = await keepLate(all[2]);
+      assert.deepEqual([kept?.shapes, further], [wanted, []], `a change of the ${id} ${timing}`);
+      meet(all);
+      assertGone(ada, 'box');
+      assert.deepEqual([Object.keys(shapesOf(bo)), await keepLate(bo)], [Object.keys(restored), []]);
+      await restore(ada, kept?.id ?? '');
+      assert.deepEqual(shapesOf(ada), wanted);
     }
-  },
-);
+  }
+});
+
+test('so it is if the change arrives after further restores, and those alone make no version', async () => {
+  const { all, ada, bo, restore, keepLate, first } = await withLaterBox();
+  const before = shapesOf(ada);
+  change(bo, 'box', { x: 2 });
+  await restore(ada, first);
+  await restore(ada, await restore(ada, first));
+  assert.deepEqual(await keepLate(ada), []);
+  meet(all);
+  const [kept] = await keepLate(ada);
+  assert.deepEqual(kept?.shapes, { ...before, box: { ...before.box, x: 2 } });
+});
 
 test('a change during a restore beats the version’s, on a shape that both have', async () => {
   for (const hasHeard of [true, false]) {

@@ -28,6 +28,7 @@ export const check = {
     'an array of strings',
     (value) => Array.isArray(value) && [...(value as unknown[])].every(isText),
   ),
+  bytes: checker('a Uint8Array', (value) => value instanceof Uint8Array),
   flag: checker('true or false', (value) => typeof value === 'boolean'),
   id: checker('a whole number', (value) => Number.isSafeInteger(value) && (value as number) >= 0),
   seconds: checker(

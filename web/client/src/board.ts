@@ -110,6 +110,13 @@ export class Board extends Group {
     return this.client.tab.call('saveVersion', this.id, name);
   }
 
+  /** Makes a named version of another and a Yjs update on top of that. The same members can see both. */
+  async extendVersion(id: VersionId, update: Uint8Array, name: string): Promise<VersionId> {
+    check.text({ id, name });
+    check.bytes({ update });
+    return this.client.tab.call('extendVersion', this.id, id, update, name);
+  }
+
   /** A version as one Yjs update, for a new document. Offline it waits, unless the device has read it before. */
   async version(id: VersionId): Promise<Uint8Array> {
     check.text({ id });

@@ -34,6 +34,11 @@ impl Core {
         Ok(self.device.save_version(parse_board(board)?, name)?.map(|id| id.to_string()))
     }
 
+    #[wasm_bindgen(js_name = extendVersion)]
+    pub fn extend_version(&mut self, board: &str, id: &str, update: &[u8], name: &str) -> Result<Option<String>> {
+        Ok(self.device.extend_version(parse_board(board)?, id.parse()?, update, name)?.map(|id| id.to_string()))
+    }
+
     #[wasm_bindgen(js_name = isVersionSaved)]
     pub fn is_version_saved(&mut self, board: &str, id: &str) -> Result<bool> {
         Ok(self.device.is_version_saved(parse_board(board)?, id.parse()?)?)

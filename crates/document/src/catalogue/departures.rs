@@ -63,7 +63,7 @@ impl VersionId {
         self
     }
 
-    fn list(&self) -> ListName {
+    pub fn list(&self) -> ListName {
         ListName::at(&self.0[NAME_AT..])
     }
 }

@@ -15,6 +15,7 @@ import { titleOf } from '../words';
 import { Banners, Blank, hasEnded } from './Banners';
 import { History } from './History';
 import { Indicator, useFreshness } from './Indicator';
+import { bindLateChanges } from './late-changes';
 import { Notes } from './Notes';
 import { useOwnName, usePeople } from './people';
 import { Share } from './Share';
@@ -101,6 +102,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
     return () => onUnstored(undefined);
   }, [onUnstored, isUnstored, info.id]);
   useEffect(() => (writable ? bindDeletedWords(client, provider) : undefined), [client, provider, writable]);
+  useEffect(() => (writable ? bindLateChanges(provider) : undefined), [provider, writable]);
   const { ask, error } = useAsking(client);
   const isOver = hasEnded(info);
   const title = titleOf(info);

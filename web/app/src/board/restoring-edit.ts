@@ -10,8 +10,10 @@ import { RESTORING } from '../undo-history';
 import { Deletions, runsOf } from '../whiteboard/deletions';
 import { madeShapes, parseKey } from '../whiteboard/made-shapes';
 import { type Properties, deleteWhere } from '../whiteboard/store';
+import { noteTakenOff } from '../whiteboard/taken-off';
 
-export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array): void {
+export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array, keptAs?: string): void {
+  const noteShapes = noteTakenOff(doc, keptAs);
   doc.transact((transaction) => {
     const [shapes, images] = [new Map(doc.getMap('shapes')), new Map(doc.getMap('images'))];
     const erased = doc.getArray('erased').toArray();
@@ -26,6 +28,7 @@ export function applyRestore(doc: Y.Doc, version: Y.Doc, update: Uint8Array): vo
     for (const name of ['restored', 'restored-changes']) putBack(transaction, name, (entry) => [entry]);
     noteDistantCopies(transaction, version);
     noteRestore(transaction);
+    noteShapes(transaction);
     // This page frees those that no shape needs, as after a deletion.
     for (const [key, image] of images)
       if (!doc.getMap('images').has(key)) doc.getMap('images').set(key, image);

@@ -3,6 +3,7 @@ import * as Y from 'yjs';
 
 import { type StoredImage, imagesIn } from '../whiteboard/images';
 import { filesOfShapes } from '../whiteboard/store';
+import { keepLateChanges } from './late-changes';
 import { applyRestore } from './restoring-edit';
 
 const OUTAGE_EVENTS = ['status', 'cut-off'] as const;
@@ -24,11 +25,14 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     Y.applyUpdate(version, await board.version(id));
     expectNoOutage();
     let images: Promise<StoredImage[]> = Promise.resolve([]);
+    let keptAs: VersionId | undefined;
     // It follows any other restore, whose copies would otherwise be spared as later work.
     const keep = async () => {
+      // This restore would take them out.
+      await keepLateChanges(board, provider.doc);
       expectNoOutage();
       // A full board must be restorable too.
-      const keptAs = await board.saveVersion('Before restoring').catch((error: unknown) => {
+      keptAs = await board.saveVersion('Before restoring').catch((error: unknown) => {
         expectNoOutage();
         const question = 'The board as it is now could not be kept as a version. Restore anyway?';
         if (!provider.writable || !confirm(question)) throw error;
@@ -38,7 +42,7 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
       images = storeDoomedImages(provider, version);
       return keptAs;
     };
-    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update), keep);
+    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update, keptAs), keep);
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
     for (const event of OUTAGE_EVENTS) provider.off(event, noteOutage);

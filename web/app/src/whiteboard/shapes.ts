@@ -181,6 +181,11 @@ export class ShapeBinding {
     const shapes = this.store.read();
     this.stored = toElements(shapes);
     const [scene, state] = [this.scene(), this.api.getAppState()];
+    // A restore has taken off what the user is still drawing, so that is written anew.
+    const drawing = state.newElement ?? state.multiElement;
+    const isLost = drawing && drawing.type !== 'image' && !shapes.has(drawing.id);
+    if (isLost && this.provider.writable && !this.store.isDeleted(drawing.id) && this.agreed.delete(drawing.id))
+      queueMicrotask(() => this.write());
     const unwritten = new Set(this.changedIn(scene).map(({ id }) => id));
     const drawn = new Map<string, Placed | undefined>();
     const labelled = isTyping && (scene.get(openText.id) as ExcalidrawTextElement | undefined)?.containerId;

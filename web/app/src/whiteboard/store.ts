@@ -9,6 +9,7 @@ import { type Run, runOf, runsIn, setOf, without } from '../letter-runs';
 import { RESTORING, UndoHistory } from '../undo-history';
 import { Deletions } from './deletions';
 import { madeShapes, parseKey } from './made-shapes';
+import { isListed } from './taken-off';
 import { copyOldText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
@@ -118,6 +119,10 @@ export class ShapeStore {
     return new Map([...this.cache].map(([id, { shape }]) => [id, shape]));
   }
 
+  isDeleted(id: string): boolean {
+    return this.deletions.test()(id);
+  }
+
   /** Those of a shape as it was last read. */
   ranksOf(id: string): Ranks {
     const ranked = (this.cache.get(id)?.changes ?? []).filter(isRanked);
@@ -138,7 +143,7 @@ export class ShapeStore {
           if (!after) this.unmake(id);
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
-        } else if (made.has(id) || isDeleted(id)) {
+        } else if (made.has(id) || isDeleted(id) || isListed(this.doc, id)) {
           // By the clock, so that the later of two placings wins however long either drag was.
           const raised = Math.max(Date.now(), ...[...ranks.values()].flat().map((time) => time + 1));
           const written: Ranks = new Map();

@@ -12,6 +12,7 @@ const OPENING = new Set<keyof Calls>([
   'versions',
   'version',
   'saveVersion',
+  'extendVersion',
   'takeTurn',
   'prepareRestore',
   'restoreVersion',

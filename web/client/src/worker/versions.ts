@@ -61,6 +61,14 @@ export function makeVersionCalls(
         };
         return saved(board, once(make));
       }),
+    extendVersion: (board: BoardId, id: VersionId, update: Uint8Array, name: string) =>
+      openBoard(board).afterReading(async () => {
+        // In one step, or the device might drop its copy of the version in between.
+        const made = await answer(
+          (core) => core.version(board, id) && once((core) => core.extendVersion(board, id, update, name)),
+        );
+        return saved(board, made);
+      }),
     takeTurn: (board: BoardId, id: VersionId, turn: number) =>
       openBoard(board).afterReading(() => inTurn(board, id, turn, () => undefined)),
     endRestore,

@@ -15,10 +15,10 @@ use crate::compression::{blur_size, compress_apart};
 use crate::context::{Context, Errand, Standing};
 use crate::device::boards::check_size;
 use crate::document::outline::client_ends;
-use crate::document::{Catalogue, Entry};
+use crate::document::{Catalogue, Entry, Holding, is_whole, merge_updates, with_catalogue};
 use crate::outbox::{Outbox, Upload};
 use crate::rows::Table;
-use crate::{Document, EditId, Error, Store, VersionId};
+use crate::{BadUpdate, Document, EditId, Error, Store, VersionId, check_import};
 
 const MAX_NAME_BYTES: usize = 256;
 /// Every snapshot lists them all.
@@ -49,6 +49,31 @@ impl<S: Store, D: Document> Device<S, D> {
         self.check_version(id, name)?;
         let copy = self.boards.get(&id).and_then(Board::synced_in).and_then(|_| self.copy_board(id));
         copy.map(|copy| self.make_version(id, copy, Some(name))).transpose()
+    }
+
+    /// Makes a named version of another and a Yjs update on top of it. It is for the same members, since it has the same
+    /// deleted content, and holds the same attachments. `None` while the other is fetched.
+    pub fn extend_version(
+        &mut self,
+        id: BoardId,
+        base: VersionId,
+        update: &[u8],
+        name: &str,
+    ) -> Result<Option<VersionId>, Error> {
+        self.check_version(id, name)?;
+        check_import(update)?;
+        let (blob, entry) = self.find_version(id, base)?;
+        let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
+        let content = merge_updates([&content[..], update])?;
+        if !is_whole(&content.clone().into()) {
+            return Err(BadUpdate::from("it builds on edits that the version lacks").into());
+        }
+        let copy = BoardCopy {
+            content: with_catalogue(&content, Catalogue::default()),
+            epoch: blob.version_epoch().expect("it is listed"),
+            holding: Holding { tick: entry.tick, list: base.list(), notes: Catalogue::default() },
+        };
+        self.make_version(id, copy, Some(name)).map(Some)
     }
 
     /// Whether [`Device::save_version`] would refuse, so that its caller need not sync first.
