@@ -20,7 +20,7 @@ use tessellate_relay::Boot;
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{Federation, NodeId, RelaySet, Shards, Topic};
+use tessellate_wire::{Federation, NodeId, RelaySet, Shards, Time, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
@@ -88,7 +88,7 @@ impl Checks {
     }
 
     /// A message as its core sent it. Even a liar's core is honest.
-    pub fn see(&mut self, packet: &Packet) {
+    pub fn see(&mut self, packet: &Packet, now: Time) {
         match (&packet.message, packet.from) {
             (
                 Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })),
@@ -155,7 +155,7 @@ impl Checks {
         }
         self.dials.see(packet);
         self.removals.see(packet, &self.epochs, self.liars);
-        self.removers.see(packet);
+        self.removers.see(packet, now);
         self.trims.see(packet, self.liars);
         self.see_forgery(packet);
     }
@@ -236,7 +236,7 @@ impl Checks {
         }
     }
 
-    pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
+    pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event, now: Time) {
         let are_boards_right = !self.epochs.are_forks_allowed && !self.is_snapshot_wrong;
         match event {
             Event::Edits { board, edits, state } => {
@@ -259,7 +259,9 @@ impl Checks {
                     self.edits.see_board(device, *board, document);
                 }
             }
-            Event::Sent { board, epoch, .. } => self.removers.see_sent(device, core, board.group, *epoch),
+            Event::Sent { board, epoch, .. } => {
+                self.removers.see_sent(device, core, board.group, *epoch, now)
+            }
             Event::Synced { board } if core.board_status(*board).is_synced && are_boards_right => {
                 self.synced.see_synced(device, core, *board, &self.edits.made, self.liars)
             }

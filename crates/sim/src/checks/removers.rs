@@ -1,22 +1,60 @@
 //! A device that has asked for a removal sends no edit under the old key while five relays are in reach, unless
-//! three of its calls for witnesses in the group's own cell have had no majority's answer.
+//! its calls for witnesses in the group's own cell have gone without a majority's answer for long enough.
+
+use std::time::Duration;
 
 use tessellate_device::Connectivity;
 use tessellate_device::membership::{Asked, Change, ChangeId, Role};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{GroupId, Map, RelaySet, Topic};
+use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic};
 
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
+/// Through two relays or more, and through one.
 const UNANSWERED_CALLS: usize = 3;
+const UNANSWERED_CALLS_AT_ONE: usize = 15;
+/// A device waits 2 s, which begin a little before the call leaves it.
+const ANSWERED_WITHIN: Duration = Duration::from_millis(1900);
 
 #[derive(Default)]
 pub struct Removers {
     /// Each device's last removal of another user, and the epoch in which it asked.
     asked: Map<(Dev, GroupId), (ChangeId, u64)>,
-    /// Its calls since then that no majority has answered: each one's nonce, and who has answered it or a later one.
-    calls: Map<(Dev, GroupId), Vec<(u64, RelaySet)>>,
+    calls: Map<(Dev, GroupId), Calls>,
+}
+
+/// Those that no majority has answered since the device last had no removal under way.
+#[derive(Default)]
+struct Calls(Vec<Call>);
+
+struct Call {
+    nonce: u64,
+    at: Time,
+    through: RelayId,
+    /// Of it or a later one.
+    answers: RelaySet,
+}
+
+impl Calls {
+    fn see_call(&mut self, nonce: u64, asked: RelaySet, through: RelayId, at: Time) {
+        if asked.len() >= MAJORITY && self.0.iter().all(|earlier| earlier.nonce != nonce) {
+            self.0.push(Call { nonce, at, through, answers: RelaySet::default() });
+        }
+    }
+
+    fn see_answer(&mut self, nonce: u64, relay: RelayId) {
+        if let Some(last) = self.0.iter().position(|call| call.nonce == nonce) {
+            self.0[..=last].iter_mut().for_each(|call| _ = call.answers.insert(relay));
+            self.0.retain(|call| call.answers.len() < MAJORITY);
+        }
+    }
+
+    fn show_no_majority(&self, now: Time) -> bool {
+        let failed = self.0.iter().filter(|call| call.at + ANSWERED_WITHIN <= now);
+        let relays: RelaySet = failed.clone().map(|call| call.through).collect();
+        failed.count() >= if relays.len() > 1 { UNANSWERED_CALLS } else { UNANSWERED_CALLS_AT_ONE }
+    }
 }
 
 impl Removers {
@@ -31,36 +69,35 @@ impl Removers {
             ref asked => *asked == Asked::Change(Change::Leave),
         });
         if !follows_own_end && is_waiting_removal(core, change) {
+            let earlier = self.asked.get(&(device, group));
+            if earlier.is_none_or(|(earlier, _)| !is_waiting_removal(core, *earlier)) {
+                self.calls.remove(&(device, group));
+            }
             self.asked.extend(membership.group(group).map(|info| ((device, group), (change, info.epoch))));
         }
     }
 
-    pub fn see(&mut self, packet: &Packet) {
+    pub fn see(&mut self, packet: &Packet, now: Time) {
         match (&packet.message, packet.from, packet.to) {
             (
-                Message::ToRelay(ToRelay::Request(Request::AskWitnesses { topic, nonce, .. })),
+                Message::ToRelay(ToRelay::Request(Request::AskWitnesses { topic, nonce, relays, .. })),
                 Place::Device(device),
-                _,
+                gateway,
             ) => {
-                if let Some(calls) = self.calls_about(device, *topic)
-                    && calls.iter().all(|(earlier, _)| earlier != nonce)
-                {
-                    calls.push((*nonce, RelaySet::default()));
+                if let Some((calls, through)) = self.calls_about(device, *topic).zip(gateway.relay()) {
+                    calls.see_call(*nonce, *relays, through, now);
                 }
             }
             (Message::ToDevice(ToDevice::Witness(witness)), _, Place::Device(device)) => {
-                if let Some(calls) = self.calls_about(device, witness.statement.topic)
-                    && let Some(last) = calls.iter().position(|(nonce, _)| *nonce == witness.statement.nonce)
-                {
-                    calls[..=last].iter_mut().for_each(|(_, answers)| _ = answers.insert(witness.relay));
-                    calls.retain(|(_, answers)| answers.len() < MAJORITY);
+                if let Some(calls) = self.calls_about(device, witness.statement.topic) {
+                    calls.see_answer(witness.statement.nonce, witness.relay);
                 }
             }
             _ => {}
         }
     }
 
-    fn calls_about(&mut self, device: Dev, topic: Topic) -> Option<&mut Vec<(u64, RelaySet)>> {
+    fn calls_about(&mut self, device: Dev, topic: Topic) -> Option<&mut Calls> {
         let group = topic.group().filter(|group| topic == Topic::Board(group.first_board()))?;
         self.asked.contains_key(&(device, group)).then(|| self.calls.entry((device, group)).or_default())
     }
@@ -70,10 +107,10 @@ impl Removers {
         self.asked.retain(|(asker, _), (change, _)| *asker != device || is_waiting_removal(core, *change));
     }
 
-    pub fn see_sent(&self, device: Dev, core: &SimDevice, group: GroupId, epoch: u64) {
+    pub fn see_sent(&self, device: Dev, core: &SimDevice, group: GroupId, epoch: u64, now: Time) {
         if let Some(&(change, asked_in)) = self.asked.get(&(device, group))
             && matches!(core.connectivity(), Connectivity::Online { reachable, .. } if reachable.len() == 5)
-            && self.calls.get(&(device, group)).is_none_or(|calls| calls.len() < UNANSWERED_CALLS)
+            && self.calls.get(&(device, group)).is_none_or(|calls| !calls.show_no_majority(now))
         {
             assert!(
                 epoch > asked_in || !is_waiting_removal(core, change),
@@ -86,4 +123,28 @@ impl Removers {
 fn is_waiting_removal(core: &SimDevice, change: ChangeId) -> bool {
     let info = core.membership().change_info(change).filter(|info| info.outcome.is_none());
     info.is_some_and(|info| matches!(info.asked, Asked::Change(Change::Remove { .. })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    /// A call every 2 s, through each of these relays in turn. Returns whether they excuse an edit `after_ms` the last.
+    fn excuse(asked: usize, through: &[usize], after_ms: u64) -> bool {
+        let (mut calls, asked) = (Calls::default(), RelayId::ALL[..asked].iter().copied().collect());
+        let at = |nth: usize| Time(0) + ms(2000 * nth as u64);
+        for (nth, relay) in through.iter().enumerate() {
+            calls.see_call(nth as u64, asked, RelayId::ALL[*relay], at(nth));
+        }
+        calls.show_no_majority(at(through.len() - 1) + ms(after_ms))
+    }
+
+    #[test]
+    fn only_calls_to_a_majority_that_have_had_their_time_at_two_relays_excuse_an_edit() {
+        assert!(excuse(5, &[0, 0, 1], 2000) && excuse(5, &[0; 15], 2000));
+        assert!(!excuse(2, &[0, 0, 1], 2000), "two relays are no majority");
+        assert!(!excuse(5, &[0, 1, 1], 0), "the last call has only just left");
+        assert!(!excuse(5, &[0; 14], 2000), "one relay may be lying");
+    }
 }

@@ -214,7 +214,7 @@ impl World {
         // The checks hold a device to an epoch from when it enters it.
         let seen = std::mem::replace(&mut self.handsets[device.0].withheld, withheld.clone());
         for event in events.iter().chain(&withheld).filter(|event| !seen.contains(event)) {
-            self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, event);
+            self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, event, self.now);
         }
         for event in events {
             self.note(format_args!("{place:?} EVENT {}", Brief(&event)));

@@ -188,7 +188,7 @@ impl World {
                     bytes.len()
                 ));
             }
-            self.checks.see(&packet);
+            self.checks.see(&packet, self.now);
             let original = self.is_tracing.then(|| packet.message.clone());
             let mut copies = 1;
             for tamperer in &mut self.network.tamperers {
