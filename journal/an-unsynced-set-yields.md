@@ -1,6 +1,6 @@
 # Should an unsynced `board set` yield?
 
-**No, not by its Yjs client.** We built that and took it back before any release, so the rule of 0.7 stands. The attempt is in [a patch](an-unsynced-set-yields.patch), and [the last section](#why-it-was-taken-back) says why it lost. The sections before that describe the attempt.
+**Yes, by a comparison, and not by its Yjs client.** [The last section](#the-rule-that-stands) has that rule. Those before it describe an attempt with low clients, which was [taken back](#why-it-was-taken-back) before any release and is in [a patch](an-unsynced-set-yields.patch).
 
 **The problem.** Release 0.7 let an offline `board set` [beat every value that it had not read](bugs/offline-set-loses-to-an-older-value.md), by a Yjs client that began with the date. So an offline `set` and `unset` deleted another member's later saved value in 10 keys of 10, and a fast clock outranked later edits.
 Dated clients, contests, postponed edits and their markers took 553 lines in four files of the core and the SDK, and more in the outbox. Only the command line used them.
@@ -53,6 +53,33 @@ Both rules lose something. The old one does so only where its user has named tha
 A row that the next sync checks could repeat or report a vanished edit. But nothing mends the shared clients: to yield, a client must lie below every app's, and those begin at 2^22.
 Our wrong guess was that rank could stand in for a comparison. Yjs ranks a deleted value like a live one.
 
-**What to try next.** Keep an offline edit outside the document, with the id of the value that it saw. Once any relay has been read, make it under an ordinary client if the key has that value or none. Otherwise keep it as refused, which reports it. An offline `unset` then only cancels its own `set`. That needs postponed edits to go out beside one relay, and markers for backups.
+## The rule that stands
 
-`an_offline_edit_fills_a_key_whose_unread_value_was_deleted` guards against this attempt's first fault.
+A `set` that can read no relay stays outside the document, with the id of the value that its device saw. A later command makes it on the synced board if the key is empty, or has that value or the wanted one. Otherwise it names the key and keeps the value as refused. No clock takes part.
+An offline `unset` is an ordinary deletion of the value that was seen, and cancels a waiting `set`. Devices that had yet to join already postponed their edits, so the rows, the marks for backups and the refusals were there.
+
+| Case | 0.7 | Low clients | Compared |
+|---|---|---|---|
+| An unread value | Erased | Stays, and the edit vanishes | Stays, and the edit is kept and reported |
+| An unread value that was deleted | The edit counts | The edit vanishes | The edit counts |
+| `set` and `unset` beside a later value | Erased | Stays | Stays |
+| Two offline edits | The faster clock wins | Either wins | The first to sync wins, and the other is kept |
+| A postponed edit of 0.7, and a later offline one | The later counts | Both can vanish | The later counts |
+
+Postponing had been [built and left out](bugs/offline-set-is-postponed.patch) once. These had to come with it.
+
+| Trap | Answer |
+|---|---|
+| Beside two stale relays the comparison passes, and so does a backup's | A postponed edit waits for a majority. That also removed the code which made it without one. |
+| An offline `set` over a secret and an offline add: the add went first, and the newcomer read the secret | Adds and links wait for the group's postponed edits. |
+| Only a command on that board sent it, and other commands failed or waited half their time for it | Every command sends them in the background. |
+| `show`, `watch` and both kinds of `export --yjs` lacked it | They apply the rows. |
+
+We also weighed low clients with a row that the next sync checks. It fails on rank again: once one offline edit is saved, every later value of that key inherits its low rank, and a second offline `set` and `unset` erases them half the time.
+
+**Costs.** An offline edit is not saved beside two relays, where 0.7 saved it. A script that sets a key offline, which another has changed, now has to set it again. Each such edit leaves a mark of about 40 bytes in the board.
+
+### What is left
+
+A `set` beside one or two relays goes out at once, since two must save it. It keeps its dated client, and so replaces what only the other three hold. Then both values are saved and one has to go, but an `unset` after it leaves neither.
+So dated clients and contests stay, and the code is no shorter. Ordinary clients would remove them, but a `set` that exits with 0 would then lose to an older or deleted value half the time.

@@ -1,6 +1,6 @@
 # Changes to a shape that a restore takes off
 
-This is still open. The fix below was built and taken out before any release, because it [brought back what people had deleted](#why-it-was-taken-out). Its code and tests are in [a patch](changes-during-a-restore.patch), whose two test files need merging by hand.
+Such changes are now [kept in a version](#keeping-it-in-a-version). The sections before that one describe a fix that was taken out before any release, because it [brought back what people had deleted](#why-it-was-taken-out). Its code is in [a patch](changes-during-a-restore.patch).
 
 ## The problem
 
@@ -83,4 +83,21 @@ Each case is now a test in `restoring-model.test.ts`, which fails with the rescu
 | Record each deletion apart from Yjs's set, where no restore drops it | Pages of 0.7 write no such record. It was not built. |
 | **Take the rescue out** | Chosen. It loses one late change, as 0.7 does, and shows nothing to anybody. |
 
-A next attempt should first add deletions, Undos and closed pages to the random histories.
+## Keeping it in a version
+
+Every leak came from copying old content to the board, where later guests read it. So now nothing is copied there. "Before restoring" has the shape and the board has the late change, and together they make the version "Changed during a restore". The late change then leaves the board.
+The new version takes the old one's epoch and tick. So the same members see it, and it holds the same images. A version of the changer's own board would have needed its page to be open, and could show a newcomer what that page had missed the deletion of.
+
+- The restore lists what it takes off, by the id of the version that it kept. Later restores carry the lists over, so a change may come days late.
+- The store writes a change to a listed shape, where it used to drop it.
+- The author's page makes the version 2 s after its last change. So does any writer's page that opens the board, one that is about to restore, and the restorer's after 10 s. If every open page did, a hundred editors would make a hundred versions.
+- A stroke or a line that is still under the pen is written anew, from the canvas. That is its maker's work of this moment, which nobody has deleted.
+
+We had turned versions down because they pile up. One comes only of a restore that crosses a change, and that is cheaper than a leak. The five tests of deleted words pass unchanged.
+
+### What is left
+
+- A restore by another program or by release 0.7 lists nothing, and one without "Before restoring" has nothing to build on.
+- Only members who can see "Before restoring" can make the version, or see it.
+- The change is readable on the board, without its shape, until one of those pages has kept it.
+- Two pages that open at the same moment make two versions.

@@ -1,6 +1,6 @@
 # Restores that take turns
 
-**A design with one trial. It is not built,** and [the bug](bugs/two-restores-double-text.md) and its two expected failures stand.
+**Built,** with expiry and without the last answer to a holder that vanishes. [The last section](#as-built) says what differs. The code calls a claim a *bid*, since relays claim things too.
 
 ## The problem
 
@@ -63,11 +63,17 @@ So build expiry first, whose worst result is today's. Add the last answer only i
 
 - Rust and the package restore offline today. Such a restore has no turn, and can double. Refusing it would break programs, so that needs a decision.
 - With only three relays in reach, a sync can miss a claim. Waiting for a third signature on the claim closes that, since three and three overlap. A lying relay can still hide one, and cause a double but no loss.
-- Release 0.7 makes no claims. Whether its catalogue passes over an unknown entry, and keeps it in a snapshot, has yet to be checked.
+- Release 0.7 makes no claims.
+- A holder whose edit is not saved within 30 s, as on a narrow line or in a full group, loses its turn.
 
-## The tests have to change with it
+## As built
 
-- `two restores at once bring text back once` cuts each page off as its restore is applied, which is the vanishing holder. It passes only with the last answer above.
-- Its parent, `undoing a restore spares that of another member`, expects "Launch" after one of two restores is undone. Expiry alone keeps that, and the last answer does not. In the ordinary case the second restore changes nothing, so Undo of the first takes the version away, as it does today after two in a row.
-- `two restores at once bring a nested type back once` works out two updates on one device and applies neither until it has both. No order can mend that, so it needs two devices, as in the trial.
-- Two of the app's tests take "Saving…" for the sign that "Before restoring" has been made. A claim would show that earlier.
+| Question | Answer |
+|---|---|
+| Where does a bid lie? | In one note of the catalogue, as an absence whose value falls with its date and is zero once it has ended. Folds of 0.7 already keep the least value and drop a zero, so writers of both releases agree and bids leave nothing behind. The note's id begins like that of a deleted version, which 0.7 does not take for an attachment. |
+| Does the restore's edit end the bid? | No, the next edit does. A device's edits are merged in order, and a waiter syncs again after any rival. The page ends the turn once the device has its edit. |
+| Who renews a bid? | Only a caller that asks again, as the package does after "Before restoring". A timer would keep a dead tab's turn for ever. A holder whose bid was ended queues again. |
+| When does it lapse? | 30 s after its date, so that a command of 20 s gets past an old one. Or after 30 s of waiting, since a date may be ahead. A device ends its own bids from before a restart at once. |
+| What if the bid cannot be saved, or the sync does not end? | The restore goes ahead after 10 s, and at once without a majority or on a board that was never synced. It never fails where 0.7 succeeded. |
+
+The tests are `crates/sim/tests/edits/versions/turns.rs` and `web/tests/restoring-in-turn.test.ts`. The latter replaces the test that worked out two updates on one device, which no order can mend. The test that cuts each page off as it applies its restore is still expected to fail.

@@ -651,7 +651,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A provider said `saved` before the device's disk had the edit](saved-before-the-disk-has-it.md)
 - [Short visits never finished shredding](short-visits-never-shred.md)
 - [Small faults of the package](small-faults-of-the-package.md)
-- **Open:** [Two restores at once double text](two-restores-double-text.md)
+- **Partly open:** [Two restores at once double text](two-restores-double-text.md)
 - [A subdocument that was made and moved in one transaction ended empty](moved-new-subdocument-ends-empty.md)
 - [A file from an iframe could not be attached](file-from-an-iframe-is-refused.md)
 - **Partly open:** [A viewer's cached copy counted as its edit](cached-copy-makes-viewer-refused.md)

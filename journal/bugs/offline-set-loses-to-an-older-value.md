@@ -26,6 +26,8 @@ We had assumed that this command would also be the one to save the edit. Any com
 
 ## What dated clients made certain
 
+An offline `set` is now [compared with the synced board](../an-unsynced-set-yields.md#the-rule-that-stands), which ends both cases below. Dated clients remain beside one or two relays.
+
 A model tester of 5cb3a135 found two outcomes that used to be a matter of chance.
 
 | Case | Keys of 10, before and after |

@@ -46,5 +46,5 @@ The same mistake ran the other way: a gateway whose own cell was cut off let wor
 Four seeds of overlapping moves then failed the check. In the two that we traced, the gateway named five relays while the device's calls in the group's own cell got no majority's answer, so its edits went out as designed.
 The check had excused only a device that was told of three owners being down, and then for the whole removal. It now excuses one whose last three calls lack a majority's answer, and no other.
 
-A model reviewer found that this still catches the plain bug, and has three holes that are open. It counts calls to fewer than three relays, counts a call as soon as it is sent, and keeps calls from one removal to the next.
-It should count only calls that are 2 s old and went through two gateways, and forget them at each new removal.
+A model reviewer found three holes in that. It counted calls to fewer than three relays, counted a call as soon as it was sent, and kept calls from one removal to the next.
+It now counts only calls to a majority that have had their 2 s, needs three through two relays or fifteen through one, and forgets them at a removal that overlaps no other.

@@ -1,6 +1,6 @@
 # Two restores at once double text
 
-**Open.** The developers found it, and the manual names it.
+**Fixed** by [turns](../restoring-in-turn.md), but for a restore that is offline or cut off. The developers found it.
 
 **How it shows.** "Launch" is shortened to "Lau", and two members restore the earlier version at once. The board reads "Launchnchnch".
 
@@ -10,6 +10,6 @@
 
 **A second attempt** had providers drop doubled copies. It [lost words, and was undone](../restores-that-name-their-originals.md#what-a-tester-broke). A model tester showed that BlockNote deletes a block whose nested types are doubled.
 
-**Tests.** `two restores at once bring text back once` and `two restores at once bring a nested type back once` are expected to fail.
+**Tests.** `web/tests/restoring-in-turn.test.ts`. `a restore that is cut off as it is made doubles no text` is expected to fail.
 
-**A third idea, not built.** The [places of two copies](undo-doubles-anothers-restore.md) can prove that neither restore knew the other, which rules out the fault of the second attempt. But someone who sees the double offline and deletes one copy by hand can cross a provider that drops the other, and then both are gone. Any fix that deletes has that race, so it takes restores that are put in an order. [A design for that](../restoring-in-turn.md) has passed one trial.
+**A third idea, not built.** The [places of two copies](undo-doubles-anothers-restore.md) can prove that neither restore knew the other, which rules out the fault of the second attempt. But someone who sees the double offline and deletes one copy by hand can cross a provider that drops the other, and then both are gone. Any fix that deletes has that race, so it takes restores that are put in an order.

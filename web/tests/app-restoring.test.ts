@@ -45,6 +45,12 @@ async function restore(person: Person): Promise<void> {
 
 const hasRestored = ({ page }: Person) => page.locator('dialog').waitFor({ state: 'detached' });
 
+/** On a slow line. The first thing that a restore saves is its bid for a turn, and the second is the version. */
+async function isKeepingBoard(person: Person): Promise<void> {
+  const saving = /^(Saving…|On this device only)$/;
+  for (const state of [saving, 'Saved', saving]) await person.sees(state);
+}
+
 const loadsImage = (person: Person) =>
   eventually(async () => assert.equal(Object.keys((await person.scene()).files).length, 1));
 
@@ -57,8 +63,7 @@ test('a restore keeps what others write while the board is being kept as a versi
   await bo.type('3');
   ada.line.delayMs = 700;
   await restore(ada);
-  // The version has been made, and is on its way.
-  await ada.sees(/^(Saving…|On this device only)$/);
+  await isKeepingBoard(ada);
   bo.line.mend();
   await ada.seesNotes('123');
   await hasRestored(ada);
@@ -167,7 +172,7 @@ test('a restore brings back a shape whose deleter reopens the board meanwhile', 
   await goHome(bo);
   ada.line.delayMs = 700;
   await restore(ada);
-  await ada.sees(/^(Saving…|On this device only)$/);
+  await isKeepingBoard(ada);
   await bo.page.getByText('Board', { exact: true }).click();
   await hasRestored(ada);
   ada.line.delayMs = 0;

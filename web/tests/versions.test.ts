@@ -168,8 +168,10 @@ async function restoreApart(adaUndoes: boolean): Promise<string> {
 test('undoing a restore spares that of another member', async (context) => {
   const [afterUndo, afterBoth] = await Promise.all([true, false].map(restoreApart));
   assert.equal(afterUndo, 'Launch');
-  await context.test('a restore that is cut off as it is made doubles no text', { todo: 'a known issue' }, () =>
-    assert.equal(afterBoth, 'Launch'),
+  await context.test(
+    'a restore that is cut off as it is made doubles no text',
+    { todo: 'a known issue' },
+    () => assert.equal(afterBoth, 'Launch'),
   );
 });
 

@@ -250,7 +250,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** The same, but `apply` puts the update into the document, so that it can change more in the same transaction. */
-  async restoreVersionWith(id: VersionId, apply: (update: Uint8Array) => void, keptAs?: KeptAs): Promise<void> {
+  async restoreVersionWith(
+    id: VersionId,
+    apply: (update: Uint8Array) => void,
+    keptAs?: KeptAs,
+  ): Promise<void> {
     check.text({ id }, typeof keptAs === 'function' ? {} : { keptAs });
     const expectConnected = () => {
       if (!this.courier.isConnected)

@@ -173,7 +173,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
         let state = self.open_state(id)?;
         let is_due = |Postponed { edit, ids, condition }: &&Postponed| {
-            !ids.last().is_some_and(|key| value_of(&board, MapKey { map: MADE, key }).is_some())
+            ids.last().is_none_or(|key| value_of(&board, MapKey { map: MADE, key }).is_none())
                 && !matches!(condition, Condition::IfLost(contest) if !state.has_lost(edit.map_key(), contest))
         };
         let due = ready.iter().filter(is_due).collect();

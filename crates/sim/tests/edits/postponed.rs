@@ -32,13 +32,19 @@ fn send(world: &mut World, device: Dev, group: GroupId) -> Vec<KeyEdit> {
     overtaken
 }
 
+/// The simulator's checks cannot follow a board that has both these edits and its own.
+fn set(world: &mut World, device: Dev, group: GroupId, value: &str) {
+    postpone(world, device, group, Some(value));
+    assert_eq!(send(world, device, group), []);
+}
+
 #[test]
 fn an_offline_set_and_unset_leave_a_value_that_was_saved_later() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     world.isolate(bob);
     [Some("early"), None].into_iter().for_each(|value| postpone(&mut world, bob, group, value));
-    world.set(ann, group, "key", "later");
+    set(&mut world, ann, group, "later");
     world.heal();
     assert_eq!(send(&mut world, bob, group), [key_edit(None)]);
     assert_eq!(world.board(ann, group)["key"], "later");
@@ -82,8 +88,7 @@ fn an_add_waits_for_the_edit_that_replaces_a_value() {
     let mut world = World::new(1);
     let ([ann], group) = team(&mut world);
     let [newcomer] = world.add_users();
-    world.set(ann, group, "key", "secret");
-    world.run_for(Duration::from_secs(5));
+    set(&mut world, ann, group, "secret");
     postpone(&mut world, ann, group, Some("public"));
     let add = world.change(ann, group, Change::Add { users: vec![world.user(newcomer)], role: Role::Editor });
     world.run_for(Duration::from_secs(120));
@@ -101,7 +106,7 @@ fn an_edit_that_release_0_7_has_postponed_replaces_any_value_and_so_does_its_suc
     world.isolate(bob);
     world.act(bob, |core| core.postpone(group.first_board(), old));
     postpone(&mut world, bob, group, Some("second"));
-    world.set(ann, group, "key", "unread");
+    set(&mut world, ann, group, "unread");
     world.heal();
     assert_eq!(send(&mut world, bob, group), []);
     assert_eq!(world.board(ann, group)["key"], "second");

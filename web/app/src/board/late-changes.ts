@@ -54,7 +54,9 @@ export function bindLateChanges(provider: TessellateProvider): () => void {
     const [late, now] = [lateIn(doc), performance.now()];
     seen = new Map(late.map(({ change }) => [change, seen.get(change) ?? now]));
     const isOwnDuty = ({ id, change }: LateChange) =>
-      isNew || id.client === doc.clientID || (hasRestored && now >= (seen.get(change) ?? now) + OTHERS_WAIT_MS);
+      isNew ||
+      id.client === doc.clientID ||
+      (hasRestored && now >= (seen.get(change) ?? now) + OTHERS_WAIT_MS);
     const isDue = late.some(isOwnDuty);
     isNew = false;
     if (!isDue) return hasRestored && late.length > 0 ? keepSoon() : undefined;
@@ -71,7 +73,8 @@ export function bindLateChanges(provider: TessellateProvider): () => void {
     hasRestored ||= origin === RESTORING;
     const types: Map<unknown, unknown> = changed;
     // Others may never stop editing.
-    if (types.has(takenOff(doc)) || (types.has(doc.getArray('changes')) && (local || timer === 0))) keepSoon();
+    if (types.has(takenOff(doc)) || (types.has(doc.getArray('changes')) && (local || timer === 0)))
+      keepSoon();
   };
 
   doc.on('afterTransaction', noteEdit);

@@ -42,7 +42,11 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
       images = storeDoomedImages(provider, version);
       return keptAs;
     };
-    await provider.restoreVersionWith(id, (update) => applyRestore(provider.doc, version, update, keptAs), keep);
+    await provider.restoreVersionWith(
+      id,
+      (update) => applyRestore(provider.doc, version, update, keptAs),
+      keep,
+    );
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);
   } finally {
     for (const event of OUTAGE_EVENTS) provider.off(event, noteOutage);

@@ -184,7 +184,12 @@ export class ShapeBinding {
     // A restore has taken off what the user is still drawing, so that is written anew.
     const drawing = state.newElement ?? state.multiElement;
     const isLost = drawing && drawing.type !== 'image' && !shapes.has(drawing.id);
-    if (isLost && this.provider.writable && !this.store.isDeleted(drawing.id) && this.agreed.delete(drawing.id))
+    if (
+      isLost &&
+      this.provider.writable &&
+      !this.store.isDeleted(drawing.id) &&
+      this.agreed.delete(drawing.id)
+    )
       queueMicrotask(() => this.write());
     const unwritten = new Set(this.changedIn(scene).map(({ id }) => id));
     const drawn = new Map<string, Placed | undefined>();

@@ -71,7 +71,8 @@ export function lateChanges(doc: Y.Doc, isDeleted: (shape: string) => boolean): 
   );
 }
 
-const entriesOf = (map: Y.Map<unknown>) => [...map].filter((pair): pair is [string, Entry] => isEntry(pair[1]));
+const entriesOf = (map: Y.Map<unknown>) =>
+  [...map].filter((pair): pair is [string, Entry] => isEntry(pair[1]));
 
 const isEntry = (value: unknown) =>
   Array.isArray(value) && Array.isArray(value[0]) && Array.isArray(value[1]) && value[1].every(Array.isArray);
