@@ -327,7 +327,7 @@ impl<S: Store> Host for Context<S> {
         Context::owe_lift(self, group, wish, user, rank)
     }
 
-    fn awaiting_lifts(&self, group: GroupId) -> Vec<Unlifted> {
+    fn awaiting_lifts(&self, group: GroupId) -> crate::membership::OwedLifts {
         self.unlifted_users(group)
     }
 

@@ -66,6 +66,10 @@ pub trait Host {
         None
     }
 
+    fn is_embargoed(&self, _group: GroupId, _user: UserId) -> bool {
+        false
+    }
+
     /// Members that subscribe to the board here.
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)>;
     /// Devices that asked to subscribe but are not members, or no longer are. They get no records.

@@ -76,7 +76,7 @@ pub trait Host {
     /// This wish's add has done so, after `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
     fn owe_lift(&mut self, group: GroupId, wish: u64, user: super::Unlifted, rank: u32);
     /// The users whose embargoes the device is lifting.
-    fn awaiting_lifts(&self, group: GroupId) -> Vec<super::Unlifted>;
+    fn awaiting_lifts(&self, group: GroupId) -> super::OwedLifts;
     /// Whether the device knows of deleted content that relays would give a newcomer.
     fn knows_of_residue(&self, group: GroupId) -> bool;
     /// The latest confirmed snapshots that the device knows of, for an add or a link to name.

@@ -47,7 +47,7 @@ use groups::Groups;
 pub use host::Host;
 pub use labels::check_device_name;
 pub use ledger::{Asked, ChangeInfo};
-pub use lifting::Unlifted;
+pub use lifting::{OwedLifts, Unlifted};
 pub use lookups::Lookup;
 use lookups::Lookups;
 pub use operations::check_title;

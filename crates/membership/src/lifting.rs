@@ -1,4 +1,4 @@
-//! Membership's part in lifting embargoes: an add stays open until its lift is saved.
+//! Membership's part in lifting embargoes: an add stays open until three relays hold its lift.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,13 @@ pub struct Unlifted {
     pub joined: u64,
     /// The add, which has a part for this.
     pub change: Option<ChangeId>,
+}
+
+#[derive(Default)]
+pub struct OwedLifts {
+    pub users: Vec<Unlifted>,
+    /// The device lacks a key for them, which one of those users may have.
+    pub await_keys: bool,
 }
 
 impl Unlifted {

@@ -13,7 +13,7 @@ use tessellate_wire::{BoardId, BoardKey, GroupId, Map, StreamId, Time, Topic, Us
 use super::Device;
 use crate::board::{records_renewed, renewed_since};
 use crate::context::Context;
-use crate::membership::{Host, Unlifted};
+use crate::membership::{Host, OwedLifts, Unlifted};
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
 use crate::rows::{Rows, Table};
@@ -108,17 +108,14 @@ impl<S: Store> Context<S> {
         self.boards_being_shared(group).into_iter().for_each(|id| self.agenda.touch(Topic::Board(id)));
     }
 
-    /// The users whose lifts the device owes, unless a missing key stands in the way.
-    pub(crate) fn unlifted_users(&self, group: GroupId) -> Vec<Unlifted> {
-        let lifting = self.embargoes.by_group.get(&group).filter(|_| !self.share_awaits_keys(group));
-        let early = lifting.into_iter().flat_map(|lifting| &lifting.named_early);
-        let early = early.map(|user| Unlifted { user: *user, joined: 0, change: None });
-        lifting
-            .into_iter()
-            .flat_map(|lifting| lifting.owed.values())
-            .map(|owed| owed.user)
-            .chain(early)
-            .collect()
+    /// The users whose lifts the device owes.
+    pub(crate) fn unlifted_users(&self, group: GroupId) -> OwedLifts {
+        let Some(lifting) = self.embargoes.by_group.get(&group) else { return OwedLifts::default() };
+        let early = lifting.named_early.iter().map(|user| Unlifted { user: *user, joined: 0, change: None });
+        OwedLifts {
+            users: lifting.owed.values().map(|owed| owed.user).chain(early).collect(),
+            await_keys: self.share_awaits_keys(group),
+        }
     }
 
     pub(super) fn wake_for_embargoes(&mut self) {
@@ -258,7 +255,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// The adds of `awaiting` end only once it is saved.
+    /// The adds of `awaiting` end only once three relays hold it.
     fn post_lift(&mut self, group: GroupId, lift: &Lift, awaiting: &[Unlifted]) {
         let (core, topic) = (&mut self.core, Topic::Lifts(group));
         let Some(epoch) = core.epoch(group) else { return };

@@ -329,7 +329,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 if let EpochReply::Prompt { unix_s, .. } = reply {
                     core.context.calendar.hear(unix_s, Some(group.shard()), core.context.clock.now);
                 }
-                core.membership.handle_reply(&mut core.context, group, reply);
+                if let EpochReply::Embargo { user, stands: true, .. } = reply {
+                    self.handle_lift_wanted(group.first_board(), user);
+                }
+                self.core.membership.handle_reply(&mut self.core.context, group, reply);
                 self.touch_group(group).into_iter().for_each(|id| self.rebuild_if_tainted(id));
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),

@@ -10,7 +10,7 @@ use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
 use super::Outbox;
-use super::entry::HolderRow;
+use super::entry::{Entry, HolderRow};
 use super::queue::Queue;
 use crate::Store;
 use crate::context::{Context, Core};
@@ -134,6 +134,10 @@ impl Outbox {
                 let knowing = proof.receipts.iter().filter(|receipt| receipt.statement.stale.contains(leaf));
                 knowing.for_each(|receipt| core.hear_of_epoch(group, epoch + 1, Some(receipt.relay)));
             }
+            if matches!(topic, Topic::Lifts(_)) {
+                queue.credit_lift(core, row, *digest, signers);
+                continue;
+            }
             let Some(entry) = queue.credit(&mut core.context, row, signers) else { continue };
             let now = core.context.now();
             core.context.link.note_saved(now - entry.sent_at, now);
@@ -161,6 +165,15 @@ impl Outbox {
 }
 
 impl Queue {
+    /// An add ends with its lift, and its user must then be able to read with any two relays down.
+    fn credit_lift<S: Store>(&mut self, core: &mut Core<S>, row: u64, digest: Hash, signers: RelaySet) {
+        self.credit(&mut core.context, row, signers);
+        self.report_saved(&mut core.context);
+        if self.entry(row).is_some_and(Entry::is_settled) {
+            core.membership.handle_posted(&mut core.context, self.topic, digest, Ok(()));
+        }
+    }
+
     fn load_proof(&mut self, proof: SavedProof, rows: &[Range<u64>]) {
         let whole = proof.receipts.iter().filter(|receipt| receipt.statement.except.is_empty());
         let holders: RelaySet = whole.map(|receipt| receipt.relay).collect();

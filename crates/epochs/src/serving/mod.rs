@@ -174,6 +174,11 @@ impl<H: Host> Group<'_, H> {
                 self.reply(session, EpochReply::Newest(self.audience.announced.saturating_sub(1)));
             }
             EpochRequest::AwaitRelease { epoch } => _ = self.audience.awaiting.insert(session, epoch),
+            EpochRequest::AskEmbargo(user) => {
+                self.current_seat(caller, None)?;
+                let (epoch, stands) = (self.slot() - 1, self.host.is_embargoed(self.id, user));
+                self.reply(session, EpochReply::Embargo { user, epoch, stands });
+            }
             EpochRequest::AskEnforced { epoch } => {
                 self.seat(caller, None)?;
                 self.audience.askers.insert(session, epoch);

@@ -1,15 +1,25 @@
 //! Adding a user under an embargo, in place of waiting for the boards' renewals.
+//!
+//! No admin is under an embargo, and no add ends under one. So whoever promotes a member or adds it again first asks its
+//! relay, and lifts any that stands.
 
-use tessellate_group::{Intent, Role};
+use tessellate_group::{Action, Intent, Role, Roster};
+use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{Features, Time, UserId};
+use tessellate_wire::{DeviceId, Features, Time, UserId};
 
+use super::replica::Replica;
 use super::wishes::Wish;
-use super::{Context, Goal, Group};
-use crate::timers::PREPARED_WITHIN;
+use super::{Context, Goal, Group, ask};
+use crate::retry::Retry;
+use crate::timers::{FIRST_POLL, PREPARED_WITHIN};
 use crate::{Host, Unlifted};
+use tessellate_device_base::timers::LONGEST_RETRY;
 
+/// A device that follows these rules knows of embargoes.
+const EMBARGO_RULES: u16 = 6;
+const QUESTIONS_PER_RELAY: u32 = 4;
 /// With more, sharers take turns to renew.
 const FEW_ADMINS: usize = 2;
 
@@ -18,7 +28,53 @@ pub(super) fn can_spread_lifts(host: &dyn Host) -> bool {
     host.reachable().len() + SAVED_RELAYS > RELAYS
 }
 
+/// Whether a wish's user is under an embargo.
+#[derive(Default)]
+pub(super) enum EmbargoQuestion {
+    #[default]
+    Unasked,
+    Asked(Retry),
+    /// If it is, the device now owes its lift.
+    Answered,
+}
+
+impl EmbargoQuestion {
+    pub fn handle_connected(&mut self) {
+        if let EmbargoQuestion::Asked(retry) = self {
+            retry.hasten();
+        }
+    }
+}
+
+impl Wish {
+    pub(super) fn awaits_embargo_answer(&self, host: &dyn Host, roster: Option<&Roster>) -> bool {
+        // The founders were added with no boards yet.
+        let may_be_embargoed = |user| {
+            roster.is_some_and(|roster| {
+                roster.role(user).is_some_and(|role| role < Role::Admin) && roster.joined(user) > Some(0)
+            })
+        };
+        self.intent.is_none()
+            && !matches!(self.embargo_question, EmbargoQuestion::Answered)
+            && host.federation().features.contains(Features::TEAMS)
+            && self.goal.ends_any_embargo_on().is_some_and(may_be_embargoed)
+    }
+
+    /// Whether the user has joined since this add was signed.
+    pub(super) fn is_add_of_newcomer(&self, replica: Option<&Replica>) -> bool {
+        matches!((&self.goal, &self.intent, replica), (Goal::Add { user, .. }, Some(intent), Some(replica))
+            if replica.member.roster().joined(*user) > Some(intent.epoch()))
+    }
+}
+
 impl Goal {
+    pub(super) fn ends_any_embargo_on(&self) -> Option<UserId> {
+        match self {
+            Goal::Add { user, .. } | Goal::Act(Action::SetRole { user, role: Role::Admin }) => Some(*user),
+            _ => None,
+        }
+    }
+
     /// The user, if it is an add that need not wait. A new admin could remove all who can lift its embargo.
     pub(super) fn may_embargo(&self, host: &dyn Host) -> Option<UserId> {
         let Goal::Add { user, role: Role::Viewer | Role::Editor } = self else { return None };
@@ -27,6 +83,52 @@ impl Goal {
 }
 
 impl Group {
+    /// An admin's device of release 0.7 would promote the user without asking.
+    pub(super) fn all_admins_heed_embargoes(&self, own: DeviceId) -> bool {
+        self.replica.as_ref().map(|replica| replica.member.roster()).is_some_and(|roster| {
+            let is_admin =
+                |device| roster.user_of(device).and_then(|user| roster.role(user)) == Some(Role::Admin);
+            roster.oldest_rules() >= EMBARGO_RULES
+                || roster.devices_behind(EMBARGO_RULES).all(|device| device == own || !is_admin(device))
+        })
+    }
+
+    /// Returns when to ask again.
+    pub(super) fn ask_about_embargoes(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, roster) = (self.id(), self.replica.as_ref().map(|replica| replica.member.roster()));
+        let (mut next_at, mut is_stuck) = (None::<Time>, false);
+        for wish in self.wishes.values_mut() {
+            let is_awaited = wish.awaits_embargo_answer(context.host, roster);
+            let Some(user) = wish.goal.ends_any_embargo_on().filter(|_| is_awaited) else { continue };
+            let mut retry = match wish.embargo_question {
+                EmbargoQuestion::Asked(retry) => retry,
+                _ => Retry::default(),
+            };
+            if retry.fire(context.host, FIRST_POLL, LONGEST_RETRY) {
+                is_stuck |= retry.calls_for_another_relay(QUESTIONS_PER_RELAY);
+                ask(context.host, group, EpochRequest::AskEmbargo(user));
+            }
+            wish.embargo_question = EmbargoQuestion::Asked(retry);
+            next_at = next_at.into_iter().chain([retry.at()]).min();
+        }
+        if is_stuck {
+            context.host.report_stuck();
+        }
+        next_at
+    }
+
+    /// A relay that lacks the user's add knows nothing of its embargo.
+    pub(super) fn handle_embargo_answer(&mut self, user: UserId, epoch: u64) {
+        if self.replica.as_ref().and_then(|replica| replica.member.roster().joined(user)) > Some(epoch) {
+            return;
+        }
+        for wish in self.wishes.values_mut().filter(|wish| wish.goal.ends_any_embargo_on() == Some(user)) {
+            if matches!(wish.embargo_question, EmbargoQuestion::Asked(_)) {
+                wish.embargo_question = EmbargoQuestion::Answered;
+            }
+        }
+    }
+
     /// When the user's add stops waiting for the boards. `None` until it has been looked up.
     pub(super) fn embargo_at(&self, user: UserId) -> Option<Time> {
         self.directories.get(&user).map(|(_, looked_up_at)| *looked_up_at + PREPARED_WITHIN)
@@ -47,8 +149,10 @@ impl Group {
     pub(super) fn handle_added(&self, context: &mut Context, id: u64, wish: &Wish) {
         let (Goal::Add { user, .. }, group, change) = (&wish.goal, self.id(), wish.change) else { return };
         // A copy of the device may have signed it.
-        if wish.goal.may_embargo(context.host).is_some()
-            && wish.intent.as_ref().is_none_or(Intent::has_embargo)
+        let may_have_embargo = wish.goal.may_embargo(context.host).is_some()
+            && wish.intent.as_ref().is_none_or(Intent::has_embargo);
+        if (may_have_embargo
+            || wish.was_forestalled && context.host.federation().features.contains(Features::TEAMS))
             && let Some(joined) = self.replica.as_ref().and_then(|it| it.member.roster().joined(*user))
         {
             change.into_iter().for_each(|change| context.changes.add_part(context.host, change));

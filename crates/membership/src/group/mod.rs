@@ -308,6 +308,7 @@ impl Group {
         self.catch_up.handle_connected();
         self.catch_up.has_reconnected = self.info().status == Status::Deleted;
         self.key_search.retry.repeat();
+        self.wishes.values_mut().for_each(|wish| wish.embargo_question.handle_connected());
         if let Some(replica) = self.acting_replica() {
             replica.committer.stop();
         }
@@ -363,6 +364,7 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
+            EpochReply::Embargo { user, epoch, .. } => self.handle_embargo_answer(user, epoch),
             EpochReply::SlowDisks => self.handle_slow_disks(context.host),
             // The relay checks only so many new groups at once.
             EpochReply::Denied(Denial::CatchingUp) if self.info().status == Status::Creating => {

@@ -34,6 +34,8 @@ impl Group {
             }
             if let Some(wish) = own.and_then(|id| self.wishes.get_mut(&id)) {
                 wish.rank = embargoes;
+                wish.was_forestalled = !effect.changed.contains(&Subject::AnyAdmission)
+                    && wish.is_add_of_newcomer(self.replica.as_deref());
             }
             embargoes += u32::from(effect.has_embargo && effect.changed.contains(&Subject::AnyAdmission));
             let Some(id) = own.filter(|_| *outcome != Outcome::Refused(Reason::BadKeyUpdate)) else {

@@ -10,7 +10,7 @@ use super::{Context, Goal, Group};
 use crate::changes::Part;
 use crate::refused::HAS_PUBLISHED;
 use crate::rows::Table;
-use crate::{ChangeId, Refused, Unlifted};
+use crate::{ChangeId, OwedLifts, Refused};
 
 /// Wishes in the same lane go out one at a time, since relays keep no order between intents.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -33,11 +33,10 @@ impl Group {
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
         let own_user = context.account.identity().user();
-        if self
-            .wishes
-            .values()
-            .any(|wish| matches!(wish.goal, Goal::Add { .. } | Goal::Act(Action::RevokeInvite(_))))
-        {
+        if self.wishes.values().any(|wish| {
+            wish.goal.ends_any_embargo_on().is_some()
+                || matches!(wish.goal, Goal::Act(Action::RevokeInvite(_)))
+        }) {
             self.load(context.host, context.account);
         }
         let mut earlier: Set<Lane> = Set::default();
@@ -45,11 +44,10 @@ impl Group {
         // Its snapshot may take long, and an older link must not stay open for that.
         let mut is_link_waiting = false;
         let (mut overtaken, mut embargoed): (Vec<u64>, Set<u64>) = Default::default();
-        let (unlifted, mut has_rivals, mut has_residue) =
-            (context.host.awaiting_lifts(self.id()), None, None);
-        // A relay's word alone must not keep the user from leaving.
-        let is_lifting = unlifted.iter().any(|it| it.change.is_some())
-            || context.changes.is_posting_to(Topic::Lifts(self.id()));
+        let (owed, mut has_rivals, mut has_residue, mut is_heeded) =
+            (context.host.awaiting_lifts(self.id()), None, None, None);
+        let is_posting_lift = context.changes.is_posting_to(Topic::Lifts(self.id()));
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
         let is_barrier = |goal: &Goal| goal.lane(own_user) == Some(Lane::Everything);
         let goals = self.wishes.iter().map(|(id, wish)| (id, &wish.goal));
         let pressing: Vec<_> =
@@ -75,8 +73,26 @@ impl Group {
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
             let later = || pressing.iter().filter(|(other, _)| *other > id).map(|(_, goal)| *goal);
-            let awaits_lift = wish.goal.must_follow_lifts(own_user, &unlifted, is_lifting)
-                && !later().any(Goal::shuts_out_a_reader);
+            let follows_barrier = || later().skip_while(|goal| !is_barrier(goal)).skip(1);
+            let is_of_member = |user| roster.is_some_and(|roster| roster.role(user).is_some());
+            let mut awaits_lift = wish.intent.is_none()
+                && (wish.goal.must_follow_lifts(own_user, &owed)
+                    || is_posting_lift
+                        && (is_barrier(&wish.goal) && !matches!(wish.goal, Goal::Act(Action::Delete))
+                            || wish.goal.ends_any_embargo_on().is_some_and(is_of_member)));
+            if matches!(wish.goal, Goal::Act(Action::SetRole { user, role: Role::Admin }) if user != own_user)
+            {
+                let is_in_the_way = (later().filter(|goal| goal.lane(own_user) == wish.goal.lane(own_user)))
+                    .chain(follows_barrier())
+                    .any(Goal::shuts_out_a_reader);
+                overtaken.extend(
+                    (is_in_the_way && wish.intent.is_none() && wish.goal.must_follow_lifts(own_user, &owed))
+                        .then_some(*id),
+                );
+            } else {
+                awaits_lift &= !later().any(Goal::shuts_out_a_reader);
+            }
+            awaits_lift |= wish.awaits_embargo_answer(context.host, roster);
             let mut awaits_snapshot = || {
                 if !wish.goal.shares()
                     || self.adds_a_member(&wish.goal)
@@ -91,15 +107,16 @@ impl Group {
                         !wish.goal.adds_whom_it_removes(goal) || context.host.knows_of_residue(self.id())
                     })
                     .any(|goal| wish.goal.must_precede(goal, context.account.identity()))
-                    || later().skip_while(|goal| !is_barrier(goal)).skip(1).any(Goal::shuts_out_a_reader);
+                    || follows_barrier().any(Goal::shuts_out_a_reader);
                 // The device may have yet to read a deletion, and a moment of membership is enough to read under it.
                 overtaken.extend(is_overtaken.then_some(*id));
-                if let Some(user) = wish
-                    .goal
-                    .may_embargo(context.host)
-                    .filter(|_| !is_overtaken && can_spread_lifts(context.host))
- // Another admin that took over would not know of a deletion that has yet to be saved.
- && !context.host.is_sending(self.id())
+                let own = context.account.identity().device();
+                // Another admin that took over would not know of a deletion that has yet to be saved.
+                if let Some(user) = wish.goal.may_embargo(context.host)
+                    && !is_overtaken
+                    && can_spread_lifts(context.host)
+                    && *is_heeded.get_or_insert_with(|| self.all_admins_heed_embargoes(own))
+                    && !context.host.is_sending(self.id())
                 {
                     context.host.foresee_embargo(
                         self.id(),
@@ -325,16 +342,18 @@ impl Goal {
     }
 
     /// Whether it could leave these users with no admin to lift their embargo, or end before they can read.
-    fn must_follow_lifts(&self, own_user: UserId, unlifted: &[Unlifted], is_lifting: bool) -> bool {
+    fn must_follow_lifts(&self, own_user: UserId, owed: &OwedLifts) -> bool {
+        let is_owed = |user: &UserId| owed.users.iter().any(|it| it.user == *user);
         match self {
+            Goal::Act(Action::SetRole { user, role: Role::Admin }) if is_owed(user) => true,
+            _ if owed.await_keys => false,
             Goal::Act(Action::Delete) => false,
-            Goal::Add { user, .. } | Goal::Act(Action::SetRole { user, role: Role::Admin })
-                if unlifted.iter().any(|it| it.user == *user) =>
-            {
-                true
+            Goal::Add { user, .. } => is_owed(user),
+            // A relay's word alone must not keep the user from leaving.
+            _ => {
+                self.lane(own_user) == Some(Lane::Everything)
+                    && owed.users.iter().any(|it| it.change.is_some())
             }
-            Goal::Add { .. } => false,
-            _ => is_lifting && self.lane(own_user) == Some(Lane::Everything),
         }
     }
 

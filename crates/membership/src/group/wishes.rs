@@ -13,6 +13,7 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode};
 
+use super::embargo::EmbargoQuestion;
 use super::own_devices::unseated_secrets;
 use super::{Context, Group};
 use crate::changes::Part;
@@ -87,6 +88,11 @@ pub(crate) struct Wish {
     /// Of an add: how many embargoes its epoch has imposed before its own.
     #[serde(skip)]
     pub(super) rank: u32,
+    /// Of an add: someone else has added the user since it was signed, perhaps under an embargo.
+    #[serde(skip)]
+    pub(super) was_forestalled: bool,
+    #[serde(skip)]
+    pub(super) embargo_question: EmbargoQuestion,
 }
 
 impl Goal {
@@ -122,6 +128,8 @@ impl Group {
             also_serves: Vec::new(),
             asked_before: None,
             rank: 0,
+            was_forestalled: false,
+            embargo_question: EmbargoQuestion::default(),
         };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.summary.info.is_leaving |= wish.is_leave();
@@ -158,7 +166,10 @@ impl Group {
             self.directories.clear();
         }
         self.review_leaving(context);
-        [self.advance_nudge(context), self.next_embargo_at(context)].into_iter().flatten().min()
+        [self.advance_nudge(context), self.next_embargo_at(context), self.ask_about_embargoes(context)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Ends the wishes that have got the device its seat. Other joins wait until it has caught up.
@@ -420,7 +431,7 @@ impl Group {
         let part = passed
             .and_then(|held| wish.goal.shortfall(held.member.roster(), context.account))
             .unwrap_or(part);
-        if matches!(part, Part::Committed { .. } | Part::PartlyAdded { .. }) {
+        if wish.was_forestalled || matches!(part, Part::Committed { .. } | Part::PartlyAdded { .. }) {
             self.handle_added(context, id, &wish);
         }
         if wish.is_leave() {

@@ -212,6 +212,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         Embargoes::load(self.store, group).oldest()
     }
 
+    fn is_embargoed(&self, group: GroupId, user: tessellate_wire::UserId) -> bool {
+        Embargoes::load(self.store, group).include(user)
+    }
+
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {
         let listeners = self.audiences.group_listeners(group).into_iter();
         listeners.filter_map(|(caller, seat)| Some((caller, seat.interest()?))).collect()

@@ -30,7 +30,7 @@ pub use peer::{
 use serde::{Deserialize, Serialize};
 
 use crate::log::Records;
-use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, SecretKey, Signable, Signature};
+use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, SecretKey, Signable, Signature, UserId};
 
 /// What fills one slot. The membership rules give the parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +108,8 @@ pub enum EpochRequest {
     FetchChapters { newest: Hash, leaf: Option<LeafProof> },
     /// Answered by [`EpochReply::Released`], when the epoch is no longer [withheld](EpochReply::Withheld).
     AwaitRelease { epoch: u64 },
+    /// Answered by [`EpochReply::Embargo`].
+    AskEmbargo(UserId),
 }
 
 /// From a relay to a device.
@@ -173,6 +175,12 @@ pub enum EpochReply {
     },
     /// To the committer. Every majority has a slow disk, so no other relay would be quicker.
     SlowDisks,
+    /// Whether the relay, whose newest epoch this is, still keeps some board from the user.
+    Embargo {
+        user: UserId,
+        epoch: u64,
+        stands: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -56,6 +56,10 @@ impl Embargoes {
         Table::Embargoes.get(store, &group.0).unwrap_or_default()
     }
 
+    pub fn include(&self, user: UserId) -> bool {
+        self.standing.iter().any(|embargo| embargo.user == user)
+    }
+
     pub fn oldest(&self) -> Option<u64> {
         self.standing.iter().map(|embargo| embargo.joined).min()
     }
@@ -226,8 +230,8 @@ impl<S: Store> Owner<S> {
             && let Some(roster) = shared.with_epochs(|epochs, host| epochs.roster(host, group))
         {
             // With no other member left to be made an admin, nobody could ever read the boards again.
-            let is_free = |user: UserId| row.standing.iter().all(|embargo| embargo.user != user);
-            let can_be_lifted = roster.epoch() > joined || roster.users().any(|(user, _)| is_free(user));
+            // That takes an admin who was lied to, since any other lifts an embargo before it promotes the user.
+            let can_be_lifted = roster.epoch() > joined || roster.users().any(|(user, _)| !row.include(user));
             row.standing.retain(|embargo| can_be_lifted && roster.role(embargo.user).is_some());
         }
         if row != stored {

@@ -108,7 +108,7 @@ impl<S: Store> Shared<S> {
     }
 
     /// Asks the first admin among these. The users may come when nobody else is online, and that admin may be about to
-    /// add them again, promote them or leave.
+    /// leave.
     pub(in crate::owner) fn ask_about_abandoned_embargoes(
         &mut self,
         group: GroupId,

@@ -9,6 +9,7 @@ use tessellate_device::Code;
 use tessellate_device::membership::{Change, ChangeId, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::lift::Lift;
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
@@ -461,7 +462,7 @@ fn an_admin_that_connects_to_add_the_user_again_or_to_hand_over_lifts_its_embarg
     }
 }
 
-/// Its promoter never hears of the embargo, like one of release 0.7.
+/// Its promoter's relay denies the embargo.
 #[test]
 fn a_promoted_user_gets_no_board_while_another_member_is_left_and_loses_none_after_that() {
     let mut world = world(10);
@@ -470,6 +471,14 @@ fn a_promoted_user_gets_no_board_while_another_member_is_left_and_loses_none_aft
     type_and_delete(&mut world, ann, group);
     let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
     world.run_for(ms(1_000));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Embargo { stands, .. }, .. }) =
+            &mut packet.message
+        {
+            *stands = false;
+        }
+        Fate::Deliver
+    });
     world.commit(bea, group, Change::SetRole { user: world.user(guest), role: Role::Admin });
     world.kill(bea);
     world.run_for(ms(2_000));
@@ -481,9 +490,7 @@ fn a_promoted_user_gets_no_board_while_another_member_is_left_and_loses_none_aft
     await_key(&mut world, guest, group, "note");
 }
 
-/// A known issue: an embargo ends once every member is under one.
 #[test]
-#[should_panic(expected = "the guest has deleted content")]
 fn a_user_who_is_promoted_under_an_embargo_gets_no_deleted_content_once_all_others_have_gone() {
     let mut world = world(19);
     let ([ann], group) = team(&mut world);
@@ -501,9 +508,7 @@ fn a_user_who_is_promoted_under_an_embargo_gets_no_deleted_content_once_all_othe
     assert!(!has_read_secret(&mut world, guest, group), "the guest has deleted content");
 }
 
-/// A known issue: an admin that stays connected hears of an abandoned embargo only with the next epoch.
 #[test]
-#[should_panic(expected = "the guest reads nothing")]
 fn a_user_can_read_once_a_second_admins_add_of_it_has_ended() {
     let mut world = world(20);
     let ([ann], group) = team(&mut world);
@@ -520,9 +525,7 @@ fn a_user_can_read_once_a_second_admins_add_of_it_has_ended() {
     assert!(world.board(guest, group).contains_key("note"), "the guest reads nothing");
 }
 
-/// A known issue: the add ends when its lift is saved, which takes only two relays.
 #[test]
-#[should_panic(expected = "the guest reads nothing")]
 fn a_user_whose_add_has_ended_can_read_with_any_two_relays_down() {
     let mut world = world(21);
     let ([ann], group) = team(&mut world);
@@ -565,6 +568,53 @@ fn an_add_waits_for_its_snapshot_if_it_makes_an_admin_or_relays_keep_no_embargoe
         world.stop_tampering();
         world.open(guest, group);
         world.await_outcome(ann, change).unwrap();
+        assert!(!has_read_secret(&mut world, guest, group));
+    }
+}
+
+/// It would promote the user without asking about its embargo.
+#[test]
+fn an_add_waits_for_its_snapshot_while_an_admin_has_a_device_of_release_0_7() {
+    let mut world = world(22);
+    world.device_config.membership.newest_rules = 5;
+    let ([old], group) = team(&mut world);
+    world.device_config.membership.newest_rules = 6;
+    let (ann, [guest]) = (add_member(&mut world, old, group, 2, Role::Admin), world.add_users());
+    world.open(ann, group);
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(2_000));
+    world.tamper(move |packet| if notice_from(packet, ann).is_some() { Fate::Drop } else { Fate::Deliver });
+    let change = ask_to_add(&mut world, ann, group, guest, Role::Editor);
+    world.run_for(ms(20_000));
+    assert!(!world.is_member(guest, group));
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
+}
+
+#[test]
+fn an_add_that_loses_the_race_to_one_whose_sharer_vanishes_ends_only_once_the_user_can_read() {
+    for role in [Role::Editor, Role::Viewer] {
+        let mut world = world(23);
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+        type_and_delete(&mut world, ann, group);
+        world.run_for(ms(2_000));
+        let is_held = |packet: &Packet, device, topic: fn(&Topic) -> bool| matches!(request_from(packet, device), Some(Request::Submit { topic: to, .. }) if topic(to));
+        world.tamper(move |packet| {
+            let is_lost = is_held(packet, bea, |topic| matches!(topic, Topic::Intents(_) | Topic::Blob(..)))
+                || matches!(request_from(packet, bea), Some(Request::Epoch { .. }))
+                || is_held(packet, ann, |topic| matches!(topic, Topic::Lifts(_) | Topic::Blob(..)));
+            if is_lost { Fate::Drop } else { Fate::Deliver }
+        });
+        let change = ask_to_add(&mut world, bea, group, guest, role);
+        world.run_for(ms(1_000));
+        ask_to_add(&mut world, ann, group, guest, Role::Editor);
+        world.run_until("it has joined", |world| world.is_member(guest, group));
+        world.kill(ann);
+        world.stop_tampering();
+        _ = world.await_outcome(bea, change);
+        world.kill(bea);
+        world.open(guest, group);
         assert!(!has_read_secret(&mut world, guest, group));
     }
 }
