@@ -1,4 +1,5 @@
 //! Sizes and single-core times of membership operations: `cargo bench -p tessellate-group`.
+//! Arguments pick some of `sizes`, `repair`, `growth` and `company`.
 
 use std::time::Instant;
 
@@ -20,10 +21,29 @@ struct Group {
     founder: Member,
     relay: Observer,
     chosen: Vec<EpochValue>,
+    has_recovery_keys: bool,
 }
 
 fn main() {
-    println!("| Members | Epoch | Body KB | Welcome KB | Propose ms | Relay ms | Member ms | Join ms |");
+    let wanted = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench"));
+    let parts: [(&str, fn()); 4] = [
+        ("sizes", measure_sizes),
+        ("repair", measure_repair),
+        ("growth", measure_growth),
+        ("company", measure_company),
+    ];
+    for (name, measure) in parts {
+        if wanted.is_empty() || wanted.iter().any(|wanted| wanted == name) {
+            measure();
+        }
+    }
+}
+
+const HEADINGS: &str =
+    "| Members | Epoch | Body KB | Welcome KB | Propose ms | Relay ms | Member ms | Join ms |";
+
+fn measure_sizes() {
+    println!("{HEADINGS}");
     for size in [3, 300, 2000] {
         let mut group = Group::found();
         group.measure(size, "onboard everyone", |group| group.adds(size - 1));
@@ -38,7 +58,30 @@ fn main() {
         }
         group.measure_storage(size);
     }
-    measure_repair();
+}
+
+/// A removal gives the root a key, under which all later newcomers are unmerged.
+fn measure_growth() {
+    println!("{HEADINGS}");
+    for (first, last) in [(1030, 2000), (2060, 4090)] {
+        let mut group = Group::found();
+        group.grow_to(first);
+        let removal = group.removals(50..51);
+        group.commit(&removal);
+        group.grow_to(last - 1);
+        group.measure(last, &format!("one add after growth from {first}"), |group| group.adds(1));
+    }
+}
+
+/// Each user has a device and a recovery key.
+fn measure_company() {
+    println!("{HEADINGS}");
+    let mut group = Group { has_recovery_keys: true, ..Group::found() };
+    group.grow_to(MAX_SEATS - 10);
+    group.measure(MAX_SEATS, "one add", |group| group.adds(1));
+    group.measure(MAX_SEATS, "one removal", |group| group.removals(50..51));
+    group.measure(MAX_SEATS, "one key update", |group| group.updates(2..3));
+    group.measure_storage(MAX_SEATS);
 }
 
 /// How a blank tree fills in as devices commit their own key updates.
@@ -69,10 +112,10 @@ fn measure_repair() {
 impl Group {
     fn found() -> Group {
         let mut rng = Rng::seed_from_u64(1);
-        let devices = vec![new_device(&mut rng)];
+        let devices = vec![new_device(&mut rng).1];
         let (founder, value) = Member::create(&devices[0].0, Vec::new(), 0, &mut rng).unwrap();
         let relay = Observer::genesis(&value).unwrap().0;
-        Group { rng, devices, founder, relay, chosen: vec![value] }
+        Group { rng, devices, founder, relay, chosen: vec![value], has_recovery_keys: false }
     }
 
     fn ask(&mut self, who: usize, action: Action) -> Intent {
@@ -82,12 +125,20 @@ impl Group {
 
     fn adds(&mut self, count: usize) -> Vec<Intent> {
         let add = |_| {
-            let (identity, keyring) = new_device(&mut self.rng);
-            let (user, packages) = (identity.user(), vec![keyring.last_resort().clone()]);
+            let (user_key, (identity, keyring)) = new_device(&mut self.rng);
+            let (user, mut packages) = (identity.user(), vec![keyring.last_resort().clone()]);
+            packages.extend(self.has_recovery_keys.then(|| user_key.recovery_seat().1.last_resort().clone()));
             self.devices.push((identity, keyring));
             self.ask(0, Action::Add { user, role: Role::Editor, packages, revocations: Vec::new() })
         };
         (0..count).map(add).collect()
+    }
+
+    fn grow_to(&mut self, seats: usize) {
+        while let Some(room @ 1..) = seats.checked_sub(self.relay.roster().seats().count()) {
+            let adds = self.adds(room.div_ceil(1 + usize::from(self.has_recovery_keys)).min(1000));
+            self.commit(&adds);
+        }
     }
 
     fn removals(&mut self, targets: std::ops::Range<usize>) -> Vec<Intent> {
@@ -163,11 +214,11 @@ impl Group {
     }
 }
 
-fn new_device(rng: &mut Rng) -> (Identity, Keyring) {
+fn new_device(rng: &mut Rng) -> (Identity, (Identity, Keyring)) {
     let (user_key, key) = (SecretKey::generate(rng), SecretKey::generate(rng));
     let identity = Identity { credential: Credential::issue(&user_key, DeviceId(key.public().0)), key };
     let keyring = Keyring::new(&identity, rng);
-    (identity, keyring)
+    (Identity::of_user(user_key), (identity, keyring))
 }
 
 /// The last result, and the shortest time in milliseconds.
