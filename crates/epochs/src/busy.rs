@@ -147,7 +147,7 @@ impl<H: Host> Group<'_, H> {
 
     pub fn roster(&mut self) -> Option<Arc<Roster>> {
         if self.roster.is_none() && self.slot() > 0 {
-            self.roster = rows::ROSTERS.get(self.host.store(), self.id, &()).map(Arc::new);
+            self.roster = super::state_rows::roster(self.host.store(), self.id).map(Arc::new);
         }
         self.roster.clone()
     }

@@ -46,7 +46,7 @@ pub fn notice(
     let unseated = device.filter(|device| is_unseated(host.store(), group, *device, first));
     // Reading the roster is too dear to do for any stranger.
     let former = unseated.filter(|device| rows::SEATS.get(host.store(), group, device).is_some());
-    let unseen = former.and_then(|device| rows::ROSTERS.get(host.store(), group, &())?.unseen_by(device));
+    let unseen = former.and_then(|device| super::state_rows::roster(host.store(), group)?.unseen_by(device));
     let unseen = unseen.map(|unseen| tessellate_wire::encode(&unseen).into()).unwrap_or_default();
     Some(host.signer().sign(Trimmed { group, first, unseated, unseen }))
 }

@@ -8,10 +8,11 @@ use tessellate_consensus::is_certified;
 use tessellate_group::{Access, Chapter, Chapters, EpochValue, Error, Observer, Roster, Transition};
 use tessellate_wire::crypto::batch;
 use tessellate_wire::epoch::{Epoch, Value};
-use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, encode};
+use tessellate_wire::limits::MAX_VALUE_BYTES;
+use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, decode, encode};
 
 use super::Standing;
-use super::voting::MAX_VALUE_BYTES;
+use super::state_rows::Stored;
 
 pub struct Job {
     pub(super) group: GroupId,
@@ -27,12 +28,15 @@ pub struct JobDone {
     pub(super) result: Result<Advance, Error>,
 }
 
-/// The state that a job starts from.
-#[derive(Clone)]
-pub enum Base {
-    Unborn,
-    Stored(Bytes),
-    Loaded(Arc<Observer>),
+/// The state that a job starts from. It is empty before epoch 0.
+#[derive(Clone, Default)]
+pub struct Base {
+    /// `None` while it is only in its row.
+    pub observer: Option<Arc<Observer>>,
+    /// Those of the observer and the roster.
+    pub rows: Option<[Stored; 2]>,
+    /// Release 0.7 reads only whole rows.
+    pub may_write_differences: bool,
 }
 
 pub enum Work {
@@ -53,8 +57,7 @@ pub struct Advance {
 pub struct State {
     pub observer: Arc<Observer>,
     pub roster: Arc<Roster>,
-    pub observer_row: Bytes,
-    pub roster_row: Bytes,
+    pub rows: [Stored; 2],
 }
 
 pub struct Step {
@@ -70,14 +73,14 @@ pub struct Step {
 
 impl Job {
     pub fn run(mut self) -> JobDone {
-        let mut result = advance(self.group, self.base.clone(), &self.work);
+        let mut result = advance(self.group, &self.base, &self.work);
         // The longest offer gets the job, so forgeries behind a real epoch could keep a relay from it for ever.
         if let Work::Apply { epochs, .. } = &mut self.work
             && result.is_err()
             && epochs.len() > 1
         {
             epochs.truncate(1);
-            result = advance(self.group, self.base, &self.work);
+            result = advance(self.group, &self.base, &self.work);
         }
         JobDone { group: self.group, work: self.work, started_at: self.started_at, result }
     }
@@ -89,11 +92,10 @@ pub fn is_complete(value: &Value) -> bool {
         .is_ok_and(|value| value.check().is_ok() && value.header.welcome.is_some() == value.welcome.is_some())
 }
 
-fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
-    let observer = match base {
-        Base::Unborn => None,
-        Base::Stored(bytes) => Some(Arc::new(Observer::from_bytes(&bytes)?)),
-        Base::Loaded(observer) => Some(observer),
+fn advance(group: GroupId, base: &Base, work: &Work) -> Result<Advance, Error> {
+    let observer = match (&base.observer, &base.rows) {
+        (None, Some([row, _])) => Some(Arc::new(Observer::from_bytes(decode(&row.whole())?)?)),
+        (loaded, _) => loaded.clone(),
     };
     let values: Vec<&Value> = match work {
         Work::Validate(value) => vec![value],
@@ -107,10 +109,17 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
     };
     // Signatures are most of the work, and the voters have checked them. A wrong one, which refuses its intent, may
     // be in a sound epoch. But the last value signs the roster and the tree before it, and so would then fail.
-    match follow(observer.clone(), &values, work, values.len() - 1) {
+    let (steps, observer) = match follow(observer.clone(), &values, work, values.len() - 1) {
         Err(_) if values.len() > 1 => follow(observer, &values, work, 0),
         result => result,
-    }
+    }?;
+    let [observer_row, roster_row] =
+        base.rows.clone().filter(|_| base.may_write_differences).unwrap_or_default();
+    let rows = [
+        observer_row.followed_by(encode(&Bytes::from(observer.to_bytes()))),
+        roster_row.followed_by(encode(observer.roster())),
+    ];
+    Ok(Advance { steps, state: State { roster: observer.shared_roster(), observer, rows } })
 }
 
 /// Checks no signature in the first `vouched` values.
@@ -119,7 +128,7 @@ fn follow(
     values: &[&Value],
     work: &Work,
     vouched: usize,
-) -> Result<Advance, Error> {
+) -> Result<(Vec<Step>, Arc<Observer>), Error> {
     let mut steps = Vec::new();
     for (index, &sent) in values.iter().enumerate() {
         let value = EpochValue::from_wire(sent)?;
@@ -150,14 +159,7 @@ fn follow(
         });
         observer = Some(Arc::new(next));
     }
-    let observer = observer.expect("a job has at least one value");
-    let state = State {
-        observer_row: encode(&Bytes::from(observer.to_bytes())).into(),
-        roster_row: encode(observer.roster()).into(),
-        roster: Arc::new(observer.roster().clone()),
-        observer,
-    };
-    Ok(Advance { steps, state })
+    Ok((steps, observer.expect("a job has at least one value")))
 }
 
 fn standing(roster: &Roster) -> Standing {

@@ -1,20 +1,20 @@
 //! Coming to hold an epoch: from the votes that relays exchange, or by fetching it from a peer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use tessellate_consensus::{
     Acceptor, Offers, Tally, is_backdated, is_certified, is_fork, rests_on_retired_keys,
 };
-use tessellate_group::{Access, Assumption, Chapters, Error, Observer};
+use tessellate_group::{Access, Assumption, Chapters, Error};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
-use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{Features, GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
 use super::chapters::{self, Gathering};
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
+use super::state_rows::Part;
 use super::timers::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, LONGEST_FETCH, VOTES_GRACE};
 use super::{Host, Learned};
 
@@ -31,7 +31,7 @@ pub struct Learner {
     pub gathering: Option<Gathering>,
     /// Those gathered so far, for any of the checkpoints.
     pub chapters: Chapters,
-    observer: Option<Arc<Observer>>,
+    base: Base,
     validated: Option<(Hash, Value, Advance)>,
     /// Epochs whose certificates are not checked yet.
     fetched: Option<(NodeId, Vec<Epoch>)>,
@@ -188,9 +188,14 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn spawn(&mut self, work: Work) {
-        let base = match &self.busy.learner.observer {
-            Some(observer) => Base::Loaded(observer.clone()),
-            None => rows::OBSERVERS.get(self.host.store(), self.id, &()).map_or(Base::Unborn, Base::Stored),
+        let (id, store, base) = (self.id, self.host.store(), &mut self.busy.learner.base);
+        if base.rows.is_none() {
+            base.rows =
+                Part::Observer.read(store, id).and_then(|row| Some([row, Part::Roster.read(store, id)?]));
+        }
+        let base = Base {
+            may_write_differences: self.host.federation().features.contains(Features::TEAMS),
+            ..base.clone()
         };
         self.learner.is_working = true;
         self.wake_by(self.now + FETCH_TIMEOUT);
@@ -366,13 +371,13 @@ impl<H: Host> Group<'_, H> {
     /// Moves on to the slot after `newest`.
     pub fn finish_install(&mut self, acceptor: Acceptor, state: State, newest: Choice) {
         let (id, store) = (self.id, self.host.store());
-        rows::ROSTERS.put_encoded(store, id, &(), state.roster_row);
-        rows::OBSERVERS.put_encoded(store, id, &(), state.observer_row);
+        Part::Observer.write(store, id, &state.rows[0]);
+        Part::Roster.write(store, id, &state.rows[1]);
         self.set_acceptor(acceptor);
         self.roster = Some(state.roster);
         let slot = self.slot();
         let learner = &mut self.learner;
-        learner.observer = Some(state.observer);
+        (learner.base.observer, learner.base.rows) = (Some(state.observer), Some(state.rows));
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();

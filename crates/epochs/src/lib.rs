@@ -12,6 +12,7 @@ mod chapters;
 mod checkpoints;
 mod clearance;
 mod custody;
+mod difference;
 mod doubts;
 mod finishing;
 mod gathering;
@@ -29,6 +30,7 @@ mod pool;
 mod rows;
 pub mod seatings;
 mod serving;
+mod state_rows;
 mod suspension;
 mod sweep;
 pub mod timers;
@@ -74,6 +76,7 @@ pub struct Epochs {
     load: Load,
     budgets: PageBudgets,
     busy: Map<GroupId, Box<Busy>>,
+    kept_rosters: state_rows::KeptRosters,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
     suspended: VecDeque<GroupId>,
@@ -126,6 +129,7 @@ impl Epochs {
             load: Load::default(),
             budgets: PageBudgets::default(),
             busy: Map::default(),
+            kept_rosters: Default::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
             suspended: VecDeque::new(),

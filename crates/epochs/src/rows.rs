@@ -33,10 +33,9 @@ pub const SCARCE: GroupTable<(), u64> = GroupTable::new(Table::Scarce);
 pub const SEATS: GroupTable<DeviceId, SeatRow> = GroupTable::new(Table::Seats);
 /// The first epoch that devices may not be told of yet, while there is one that takes rights away.
 pub const WITHHELD: GroupTable<(), u64> = GroupTable::new(Table::Withheld);
-/// The public MLS state, which only jobs decode.
-pub const OBSERVERS: GroupTable<(), Bytes> = GroupTable::new(Table::Observers);
 /// Present while intents wait or after a fork, so that a subscription to any other group costs one read.
 pub const ATTENTION: GroupTable<(), ()> = GroupTable::new(Table::Attention);
+/// A large one may be [out of date](super::state_rows).
 pub const ROSTERS: GroupTable<(), Roster> = GroupTable::new(Table::Rosters);
 /// When each device last reset the group, by this node's clock.
 pub const RESETS: GroupTable<DeviceId, u64> = GroupTable::new(Table::Resets);
@@ -71,11 +70,6 @@ impl Epochs {
     pub fn first_kept(&self, host: &mut impl Host, group: GroupId) -> u64 {
         horizon(host.store(), group).first
     }
-
-    /// As of the newest epoch that this node holds. One read, but as large as the group.
-    pub fn roster(&self, host: &mut impl Host, group: GroupId) -> Option<Roster> {
-        ROSTERS.get(host.store(), group, &())
-    }
 }
 
 pub struct GroupTable<K, V>(Table, PhantomData<(K, V)>);
@@ -91,11 +85,6 @@ impl<K: Serialize, V: Serialize + DeserializeOwned> GroupTable<K, V> {
 
     pub fn put(&self, store: &mut dyn Store, group: GroupId, key: &K, value: &V) {
         self.0.put(store, &id(group, key), value);
-    }
-
-    /// For large rows, which a job encodes.
-    pub fn put_encoded(&self, store: &mut dyn Store, group: GroupId, key: &K, value: Bytes) {
-        store.put(&self.0.key(&id(group, key)), value);
     }
 
     pub fn delete(&self, store: &mut dyn Store, group: GroupId, key: &K) {

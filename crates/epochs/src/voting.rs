@@ -10,7 +10,7 @@ use tessellate_wire::epoch::{
     Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, Prepare, Promise,
     Reached, RoundMark, Value, Voted,
 };
-use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::limits::MAX_VALUE_BYTES;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
@@ -21,8 +21,6 @@ use super::timers::FIRST_BALLOT_GAP;
 use super::turns::Phase;
 use super::{Caller, Host, rows};
 
-/// Leaves room in a frame for the promises or certificate that travel with a value.
-pub const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// A reset re-keys every member, so each device may make only so many.
 const RESET_INTERVAL_S: u64 = 10;
 const FREE_BALLOTS: u32 = 3;

@@ -67,8 +67,8 @@ pub const INTENT_WINDOW_EPOCHS: u64 = 256;
 pub const MAX_INTENTS_PER_EPOCH: usize = 4096;
 /// Leaves room in a frame for the commit and the Welcome.
 pub const MAX_INTENT_BYTES_PER_EPOCH: usize = 2 * 1024 * 1024;
-/// Devices, recovery keys and invite links in one group.
-pub const MAX_SEATS: usize = 5000;
+/// Devices, recovery keys and invite links in one group. Rules before version 6 allow half as many.
+pub const MAX_SEATS: usize = 10_000;
 /// How many seats a user can take without an admin adding them.
 pub const MAX_SEATS_PER_USER: usize = 128;
 pub const MAX_TITLE_BYTES: usize = 1024;

@@ -1,5 +1,7 @@
 //! A group as a relay follows it: everything but the secrets.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tessellate_wire::{decode, encode};
 
@@ -12,7 +14,7 @@ use crate::{Chapter, EpochValue, Error, Roster, Transition, stored};
 /// Immutable, `Send` and `Sync`, so that values can be validated on any thread.
 #[derive(Clone)]
 pub struct Observer {
-    roster: Roster,
+    roster: Arc<Roster>,
     mls: Public,
     welcome: Option<Bytes>,
     chapter: Option<Chapter>,
@@ -47,11 +49,15 @@ impl Observer {
         let (welcome, roster) =
             checkpoint.open_welcome_after(known.map_or(&Roster::empty(), Observer::roster))?;
         let mls = Public::observe(&welcome.group_info, Some(&welcome.tree))?;
-        Ok(Observer { roster, mls, welcome: checkpoint.welcome.clone(), chapter: None })
+        Ok(Observer { roster: roster.into(), mls, welcome: checkpoint.welcome.clone(), chapter: None })
     }
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn shared_roster(&self) -> Arc<Roster> {
+        self.roster.clone()
     }
 
     /// The whole Welcome of the value just validated or applied, if that came with it or with its outline.
@@ -70,7 +76,7 @@ impl Observer {
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Observer, Error> {
         let (roster, mls): (Roster, Bytes) = stored::read(bytes)?;
-        Ok(Observer { roster, mls: Public::from_bytes(&mls)?, welcome: None, chapter: None })
+        Ok(Observer { roster: roster.into(), mls: Public::from_bytes(&mls)?, welcome: None, chapter: None })
     }
 }
 
@@ -113,5 +119,8 @@ fn advance(
         require(is_true, "the Welcome describes another group").map(|()| whole)
     };
     let welcome = value.welcome.as_ref().map(complete).transpose()?;
-    Ok((Observer { roster: decision.roster, mls, welcome, chapter: body.chapter }, decision.transition))
+    Ok((
+        Observer { roster: decision.roster.into(), mls, welcome, chapter: body.chapter },
+        decision.transition,
+    ))
 }

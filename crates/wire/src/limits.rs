@@ -13,6 +13,8 @@ pub const FRAGMENT_BYTES: usize = 48 * 1024;
 pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
 /// A message to or from a device, which leaves room in a frame for what a gateway puts around it.
 pub const MAX_MESSAGE_BYTES: usize = MAX_FRAME_BYTES - 1024;
+/// An epoch with its whole Welcome, which leaves room in a frame for promises or a certificate.
+pub const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// Records under one receipt.
 pub const MAX_BATCH_RECORDS: usize = 1024;
 /// Chunks that a device may ask about at once.

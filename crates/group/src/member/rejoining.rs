@@ -41,7 +41,9 @@ impl Member {
         let leaf = match spare {
             Spare::Standby(standby) => standby.leaf(user, device),
             Spare::Package(package) => NewLeaf::from_package(package, device),
-            Spare::Published | Spare::Lacking => NewLeaf::from_package(last_resort, device),
+            Spare::Published | Spare::Lacking | Spare::Recovery(_) => {
+                NewLeaf::from_package(last_resort, device)
+            }
         };
         let owner = leaf.and_then(|leaf| self.leaves().ok()?.owner(&leaf.encryption_key));
         self.root_of(spare).is_ok() && owner.is_none_or(|owner| owner == device)

@@ -18,6 +18,9 @@ use crate::{KeyPackage, KeyUpdate, PackageKind};
 const KIND_EXTENSION: u16 = 0xF7E5;
 /// An Ed25519 signature with its length.
 pub const SIGNATURE_FIELD_BYTES: usize = 66;
+/// To check a tree, mls-rs compares each of a node's unmerged leaves with the others, once for every leaf under it.
+/// This many take about 80 ms.
+const MAX_COMPARISONS: u64 = 1 << 28;
 
 /// A checked leaf that is about to enter the tree.
 #[derive(Clone)]
@@ -129,6 +132,20 @@ impl<'a> Leaves<'a> {
     pub fn widest_gap(&self, leaf: u32) -> usize {
         let levels = self.tree.nodes().len().checked_ilog2().unwrap_or(0);
         (0..levels).map(|level| self.resolution(level, leaf as usize >> level)).max().unwrap_or(0)
+    }
+
+    /// Whether so many new leaves could leave a node above this leaf with too many unmerged. A path from it merges them.
+    pub fn would_slow_joins(&self, leaf: u32, additions: usize) -> bool {
+        let nodes = self.tree.nodes();
+        (1..=nodes.len().ilog2()).any(|level| {
+            let (first, count) = (leaf as usize >> level << level, 1usize << level);
+            let Some(Some(Node::Parent(parent))) = nodes.get(2 * first + count - 1) else { return false };
+            let is_slow = |new: usize| {
+                count as u64 * ((parent.unmerged_leaves.len() + new) as u64).pow(2) > MAX_COMPARISONS
+            };
+            let blanks = || count - nodes[2 * first..].iter().step_by(2).take(count).flatten().count();
+            is_slow(additions) && is_slow(additions.min(blanks()))
+        })
     }
 
     fn leaf(&self, device: DeviceId) -> Option<&LeafNode> {

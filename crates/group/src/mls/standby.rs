@@ -41,32 +41,46 @@ pub struct Standby {
 impl Standby {
     /// `package` is a last-resort one that this device has just made.
     pub(crate) fn of(package: &KeyPackage) -> Standby {
-        let read = || {
-            let reader = &mut &package.mls[MESSAGE_PREFIX_BYTES..];
-            let (_, leaf) =
-                <(((ProtocolVersion, CipherSuite), HpkePublicKey), LeafNode)>::mls_decode(reader).ok()?;
-            Some(Standby {
-                init_key: InitKey::of(package)?,
-                leaf_key: LeafKey(leaf.public_key[..].try_into().ok()?),
-                leaf_signature: Signature(leaf.signature[..].try_into().ok()?),
-                signature: Signature(*package.mls.last_chunk()?),
-            })
-        };
-        read().expect("the device's own package is sound")
+        Standby::standing_for(package).expect("the device's own package is sound")
     }
 
-    /// Puts the whole package together again (RFC 9420, sections 7.2 and 10), and checks it.
+    /// `None` unless the whole package follows from it.
+    pub(crate) fn standing_for(package: &KeyPackage) -> Option<Standby> {
+        let reader = &mut package.mls.get(MESSAGE_PREFIX_BYTES..)?;
+        let (_, leaf) =
+            <(((ProtocolVersion, CipherSuite), HpkePublicKey), LeafNode)>::mls_decode(reader).ok()?;
+        let standby = Standby {
+            init_key: InitKey::of(package)?,
+            leaf_key: LeafKey(leaf.public_key[..].try_into().ok()?),
+            leaf_signature: Signature(leaf.signature[..].try_into().ok()?),
+            signature: Signature(*package.mls.last_chunk()?),
+        };
+        (standby.message(package.kind, package.credential.user, package.device()?)? == package.mls)
+            .then_some(standby)
+    }
+
+    /// Checks the package that it stands for.
     pub(crate) fn leaf(&self, user: UserId, device: DeviceId) -> Option<NewLeaf> {
-        let (mls, version) = (&mut Vec::new(), ProtocolVersion::MLS_10);
+        self.leaf_as(PackageKind::LastResort, user, device)
+    }
+
+    pub(crate) fn leaf_as(&self, kind: PackageKind, user: UserId, device: DeviceId) -> Option<NewLeaf> {
+        NewLeaf::from_message(&self.message(kind, user, device)?, (kind, u64::MAX), user, device)
+    }
+
+    /// Puts the whole package together again (RFC 9420, sections 7.2 and 10).
+    fn message(&self, kind: PackageKind, user: UserId, device: DeviceId) -> Option<Vec<u8>> {
+        let (mut message, version) = (Vec::new(), ProtocolVersion::MLS_10);
+        let mls = &mut message;
         ((version, WireFormat::KeyPackage), (version, CIPHER_SUITE)).mls_encode(mls).ok()?;
         byte_vec::mls_encode(&self.init_key.0, mls).ok()?;
         byte_vec::mls_encode(&self.leaf_key.0, mls).ok()?;
         (signing_identity(user, device), plain_capabilities()).mls_encode(mls).ok()?;
         ((FROM_KEY_PACKAGE, (0u64, u64::MAX)), ExtensionList::new()).mls_encode(mls).ok()?;
         byte_vec::mls_encode(&self.leaf_signature.0, mls).ok()?;
-        kind_extension(PackageKind::LastResort).mls_encode(mls).ok()?;
+        kind_extension(kind).mls_encode(mls).ok()?;
         byte_vec::mls_encode(&self.signature.0, mls).ok()?;
-        NewLeaf::from_message(mls, (PackageKind::LastResort, u64::MAX), user, device)
+        Some(message)
     }
 }
 

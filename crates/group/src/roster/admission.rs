@@ -7,8 +7,7 @@ use tessellate_wire::{DeviceId, UserId};
 use super::{Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{
-    Action, Intent, IntentId, KeyPackage, LinkTerms, MAX_SEATS, PackageKind, Premise, Reason, Revocation,
-    Role,
+    Action, Intent, IntentId, KeyPackage, LinkTerms, PackageKind, Premise, Reason, Revocation, Role,
 };
 
 impl Draft<'_> {
@@ -229,7 +228,7 @@ impl Draft<'_> {
         if self.roster.removed_in.get(&user).is_some_and(|removed_in| known_epoch < *removed_in) {
             return Err(Reason::Superseded);
         }
-        if self.roster.users.len() < MAX_SEATS { Ok(()) } else { Err(Reason::TooLarge) }
+        if self.roster.users.len() < self.max_seats() { Ok(()) } else { Err(Reason::TooLarge) }
     }
 
     fn seat_member(&mut self, package: &KeyPackage) -> Result<&mut Seat, Reason> {
@@ -261,7 +260,7 @@ impl Draft<'_> {
         if self.before.seats.contains_key(&claimed) {
             return Err(Reason::Superseded);
         }
-        if self.roster.seats.len() >= MAX_SEATS {
+        if self.roster.seats.len() >= self.max_seats() {
             return Err(Reason::TooLarge);
         }
         let (device, leaf) = package.leaf(self.unix_s)?;
@@ -270,12 +269,13 @@ impl Draft<'_> {
         let (spare, leaf) = former.flatten().unwrap_or_else(|| match kind {
             SeatKind::Device => (Spare::Published, leaf),
             // A link or recovery key cannot come online to rejoin.
-            _ => (Spare::Package(package.clone().into()), leaf),
+            _ => (Spare::of_secret(package, self.rules), leaf),
         });
+        let seat = Seat { spare, ..self.new_seat(&package.credential, kind) };
+        self.claim_room_in_welcome(&seat)?;
         self.claim_key(device, &leaf)?;
         self.added.insert(device, leaf);
         self.assumptions.extend((kind != SeatKind::Invite).then(|| (Premise::of_package(package), true)));
-        let seat = Seat { spare, ..self.new_seat(&package.credential, kind) };
         Ok(self.roster.seats.insert(device, seat))
     }
 

@@ -50,6 +50,8 @@ pub struct Draft<'a> {
     pub(super) has_rejoined_free: bool,
     pub has_refused_a_join: bool,
     intent_bytes: usize,
+    /// An estimate, made when a large group first gives a seat.
+    pub(super) welcome_bytes: Option<usize>,
     pub(super) turned_away: BTreeSet<(IntentId, usize)>,
     /// The places of the false premises of the intent that is being decided.
     pub(super) denied: Vec<usize>,
@@ -115,6 +117,7 @@ impl<'a> Draft<'a> {
             has_rejoined_free: false,
             has_refused_a_join: false,
             intent_bytes: 0,
+            welcome_bytes: None,
             turned_away: BTreeSet::new(),
             denied: Vec::new(),
             assumptions: Vec::new(),
@@ -261,8 +264,12 @@ impl<'a> Draft<'a> {
             updates.insert(device, update);
         }
         // A reset's new MLS group derives from the committer's device key. Only a path brings in its root.
-        let needs_path =
-            !proposals.is_empty() || self.is_committer_updating || self.is_reset && self.rules >= 3;
+        let needs_path = !proposals.is_empty()
+            || self.is_committer_updating
+            || self.is_reset && self.rules >= 3
+            || self.rules >= 6
+                && self.is_committer_a_device
+                && self.leaves.would_slow_joins(committer_index, self.added.len());
         if needs_path {
             self.mark_keyed(self.committer, self.unix_s);
         }

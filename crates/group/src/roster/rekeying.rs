@@ -11,7 +11,7 @@ use tessellate_wire::{DeviceId, UserId, encode};
 use super::{Draft, Roster, SeatKind};
 use crate::error::require;
 use crate::mls::{InitKey, Leaves, NewLeaf};
-use crate::{Action, Error, FreshRejoin, Intent, KeyPackage, KeyUpdate, Reason, Role, Standby};
+use crate::{Action, Error, FreshRejoin, Intent, KeyPackage, KeyUpdate, PackageKind, Reason, Role, Standby};
 
 /// Standbys are checked only when they are used, and every roster holds them until then.
 const MAX_STANDBY_BYTES: usize = 4096;
@@ -26,13 +26,24 @@ pub(crate) enum Spare {
     Standby(Arc<Standby>),
     /// The device replaced its leaf under an earlier release and left no standby. That may have been a rotation.
     Lacking,
+    /// A recovery key's package from version 6 on. Whole ones would be a quarter of a company's Welcome.
+    Recovery(Arc<Standby>),
 }
 
 impl Spare {
+    /// For the seat of a link, a code or a recovery key.
+    pub(super) fn of_secret(package: &KeyPackage, rules: u16) -> Spare {
+        let short =
+            (rules >= 6 && package.kind == PackageKind::Recovery).then(|| Standby::standing_for(package));
+        short
+            .flatten()
+            .map_or_else(|| Spare::Package(package.clone().into()), |short| Spare::Recovery(short.into()))
+    }
+
     pub fn init_key(&self) -> Option<InitKey> {
         match self {
             Spare::Package(package) => InitKey::of(package),
-            Spare::Standby(standby) => Some(standby.init_key),
+            Spare::Standby(standby) | Spare::Recovery(standby) => Some(standby.init_key),
             Spare::Published | Spare::Lacking => None,
         }
     }
@@ -41,6 +52,9 @@ impl Spare {
         match self {
             Spare::Package(package) => package.leaf_of(user, device, unix_s),
             Spare::Standby(standby) => standby.leaf(user, device).ok_or(Reason::BadKeyPackage),
+            Spare::Recovery(short) => {
+                short.leaf_as(PackageKind::Recovery, user, device).ok_or(Reason::BadKeyPackage)
+            }
             Spare::Published | Spare::Lacking => Err(Reason::BadKeyPackage),
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, StreamId};
 
 use super::{Draft, Roster};
-use crate::{Action, Intent, MAX_SEATS, Outcome};
+use crate::{Action, Intent, Outcome};
 
 /// From version 5 on, so many of a device's latest commits stay although it has seen them, since its backup has not.
 const KEPT_FOR_BACKUPS: usize = 16;
@@ -79,7 +79,7 @@ impl Draft<'_> {
         // No one call asks for more.
         unseen.forget_while(|all, committed_in| {
             committed_in <= intent.epoch() && all.commits.len() > kept_if_seen
-                || all.commits.len() > MAX_SEATS
+                || all.commits.len() > self.max_seats()
         });
         if let Ok(fourth) = self.fourth() {
             fourth.unseen.insert(author, unseen);

@@ -5,12 +5,13 @@
 
 use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{
-    Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress, Transition,
+    Action, EpochValue, Error, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress,
+    Transition,
 };
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
-use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use tessellate_wire::log::Records;
 use tessellate_wire::parts::ONE_FLIGHT_BYTES;
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, StreamId, Time};
@@ -420,12 +421,12 @@ impl Group {
 fn build(host: &mut dyn Host, member: &mut Member, intents: &[Intent], style: Style) -> Option<Value> {
     let unix_s = host.clock().unix_s;
     let built = match style {
-        Style::Plain => member.propose(intents, unix_s, host.rng()),
+        Style::Plain => propose_what_fits(host, member, intents),
         Style::Reset(packages) => member.propose_reset(packages, intents, unix_s, host.rng()),
         Style::Checkpoint(packages) => match member.propose_checkpoint(packages, intents, unix_s, host.rng())
         {
             Ok(value) if value.to_wire().size() <= MAX_CHECKPOINT_BYTES => Ok(value),
-            _ => member.propose(intents, unix_s, host.rng()),
+            _ => propose_what_fits(host, member, intents),
         },
     };
     let group = member.roster().group();
@@ -434,4 +435,17 @@ fn build(host: &mut dyn Host, member: &mut Member, intents: &[Intent], style: St
         .inspect_err(|error| tracing::warn!(?group, %error, "cannot build a commit"))
         .ok()
         .map(|value| value.to_wire())
+}
+
+/// A large group's Welcome may leave too little of a frame for all the intents.
+fn propose_what_fits(
+    host: &mut dyn Host,
+    member: &mut Member,
+    intents: &[Intent],
+) -> Result<EpochValue, Error> {
+    let value = member.propose(intents, host.clock().unix_s, host.rng())?;
+    match value.to_wire().size() <= MAX_VALUE_BYTES || intents.len() == 1 {
+        true => Ok(value),
+        false => propose_what_fits(host, member, &intents[..intents.len() / 2]),
+    }
 }

@@ -303,7 +303,7 @@ impl<S: Store> Owner<S> {
             .shared
             .with_epochs(|epochs, host| (!surveyed.is_empty()).then(|| epochs.roster(host, group))?);
         for board in surveyed {
-            if !self.shared.has_named_renewal(board, roster.as_ref()) {
+            if !self.shared.has_named_renewal(board, roster.as_deref()) {
                 self.shared.topic(&Topic::Board(board)).survey = None;
             }
         }

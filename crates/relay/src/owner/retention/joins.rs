@@ -151,7 +151,7 @@ impl<S: Store> Owner<S> {
             return false;
         }
         let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group));
-        !self.shared.has_named_renewal(board, roster.as_ref())
+        !self.shared.has_named_renewal(board, roster.as_deref())
     }
 
     /// Whether so many peers' snapshots have been taken in since the joins.
