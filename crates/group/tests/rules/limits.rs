@@ -132,6 +132,66 @@ fn a_links_holder_leaves_seats_for_an_admin_to_give() {
     assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED; 2]);
 }
 
+/// Adds users that nobody follows the group as, and returns the outcomes.
+fn add_crowd(world: &mut World, count: usize) -> Vec<Outcome> {
+    let add = |_| {
+        let guest = world.new_user();
+        let add = world.add(guest, Viewer);
+        world.devices.pop();
+        add
+    };
+    let adds = Vec::from_iter((0..count).map(add));
+    adds.chunks(2000).flat_map(|some| world.commit(FOUNDER, some)).collect()
+}
+
+#[test]
+fn a_group_under_version_5_has_half_as_many_seats() {
+    let mut world = World::under(5, 1);
+    assert_eq!(add_crowd(&mut world, MAX_SEATS / 2).last(), Some(&Refused(Reason::TooLarge)));
+    assert_eq!(world.roster().seats().count(), MAX_SEATS / 2);
+}
+
+#[test]
+fn from_version_6_on_a_commit_merges_the_leaves_that_would_make_joining_slow() {
+    for rules in [5, 6] {
+        let mut world = World::under(rules, 1);
+        add_crowd(&mut world, 1030);
+        let user = world.roster().users().find(|(_, role)| *role == Viewer).unwrap().0;
+        assert_eq!(world.decide(FOUNDER, Action::RemoveUser(user)), COMMITTED);
+        let has_path = [300, 100, 1].map(|count| {
+            add_crowd(&mut world, count);
+            world.chosen.last().unwrap().body.len() > 700 * count + 50_000
+        });
+        assert_eq!(has_path, [false, rules == 6, false]);
+    }
+}
+
+/// Each seat names the whole chain that has linked it.
+#[test]
+fn a_group_is_full_before_its_welcome_outgrows_a_frame() {
+    let (mut world, mut outcomes) = (World::new(1), Vec::new());
+    let (mut parent, user) = (FOUNDER, world.devices[FOUNDER].identity.user());
+    for _ in 0..14 {
+        parent = world.link(parent);
+    }
+    while !outcomes.contains(&Refused(Reason::TooLarge)) {
+        let add = |_| {
+            let packages = (0..20).map(|_| {
+                let device = world.link(parent);
+                let package = world.package(device);
+                world.devices.pop();
+                package
+            });
+            let packages = packages.collect();
+            world.ask(FOUNDER, Action::Add { user, role: Admin, packages, revocations: Vec::new() })
+        };
+        let adds = Vec::from_iter((0..40).map(add));
+        outcomes = world.commit(FOUNDER, &adds);
+    }
+    let welcome = world.chosen.iter().filter_map(|value| value.welcome.as_ref()).map(|it| it.len()).max();
+    assert!(world.roster().seats().count() < MAX_SEATS && (6 << 20..7 << 20).contains(&welcome.unwrap()));
+}
+
 /// A viewer's device asks for a seat with the keys of a newcomer's published package, just ahead of its add.
 fn with_a_squatter() -> (World, Who, [Intent; 2]) {
     let mut world = World::with(&[Viewer]);
