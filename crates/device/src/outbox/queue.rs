@@ -45,6 +45,8 @@ pub(super) struct Queue {
     pub in_flight: usize,
     window: EditWindow,
     pub paused_until: Time,
+    /// When the last wait for more of a gesture was to end.
+    pub gesture_ends: Time,
     /// Timeouts and refusals since anything was saved.
     pub failures: u32,
     /// After a refusal that names no record, they go one at a time to find the culprit.
@@ -107,6 +109,7 @@ impl Queue {
             in_flight: 0,
             window: EditWindow::default(),
             paused_until: Time(0),
+            gesture_ends: Time(0),
             failures: 0,
             is_careful: false,
             refused_at: RelaySet::default(),

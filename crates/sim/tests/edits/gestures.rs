@@ -42,6 +42,17 @@ fn a_drags_first_edit_leaves_at_once_and_the_rest_go_in_threes() {
 }
 
 #[test]
+fn the_third_frame_takes_the_others_along_at_once() {
+    let (mut world, [ann, _], group) = pair();
+    for frame in 0..4 {
+        world.run_for(FRAME);
+        world.set(ann, group, &format!("frame {frame}"), "x");
+    }
+    world.run_for(ms(1));
+    assert_eq!(records(&world, ann), [1, 3]);
+}
+
+#[test]
 fn a_drags_last_edit_leaves_with_nothing_after_it() {
     let (mut world, [ann, _], group) = pair();
     for key in ["first", "last"] {
