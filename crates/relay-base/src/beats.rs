@@ -13,9 +13,9 @@ use crate::timers::{STARVED_BEAT, UNHURRIED_SYNC};
 /// Enough for the steps of one request.
 const SAVED_UP_BEATS: u32 = 8;
 
-/// An origin that takes more records than this seals a batch in every second beat. Its viewers do not wait for those,
-/// and all five relays are spared signatures, packets and syncs.
-const STEADY_RECORDS_PER_S: f32 = 200.0;
+/// For each of these rates that an origin's records exceed, it leaves out a beat between two batches. Its viewers do not
+/// wait for those, and all five relays are spared signatures, packets and syncs.
+const STEADY_RECORDS_PER_S: [f32; 2] = [200.0, 800.0];
 /// An origin that takes more records than this spaces its batches and syncs out in proportion. Larger batches share
 /// their signatures, and a topic's records in one share an entry.
 const BULK_RECORDS_PER_S: f32 = 10_000.0;
@@ -116,8 +116,9 @@ impl Beats {
     /// Batches and syncs may leave beats out. An edit waits for one batch and two syncs, so syncs leave out fewer.
     fn due(&self, work: Work, Spacing { usual, own, peers }: Spacing) -> [Option<Time>; 3] {
         let for_bulk = usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S));
-        let for_load = if self.records_per_s > STEADY_RECORDS_PER_S { 2 * usual } else { Duration::ZERO };
-        let own = own.max(for_bulk).max(for_load);
+        let left_out = STEADY_RECORDS_PER_S.iter().filter(|rate| self.records_per_s > **rate).count() as u32;
+        let for_load = usual * (1 + left_out);
+        let own = own.max(for_bulk);
         // To the nearest beat.
         let after =
             |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
@@ -126,7 +127,7 @@ impl Beats {
             Haste::Unhurried => self.unhurried + UNHURRIED_SYNC,
         };
         [
-            work.batches.then(|| after(self.batches, own.max(peers))),
+            work.batches.then(|| after(self.batches, own.max(peers).max(for_load))),
             work.links.map(|_| self.next),
             work.sync.map(sync),
         ]
@@ -162,19 +163,20 @@ mod tests {
 
     #[test]
     fn bulk_spaces_out_batches_and_syncs() {
-        assert_eq!(counts(25_000, ALL)[..3], [100, 200, 200]);
+        assert_eq!(counts(25_000, ALL)[..3], [67, 200, 200]);
         assert_eq!(counts(90_000, ALL)[..3], [50, 200, 100]);
     }
 
     #[test]
-    fn a_loaded_node_halves_its_batches_and_nothing_else() {
-        assert_eq!(counts(2_000, ALL), [100, 200, 200, 40]);
+    fn a_loaded_node_spaces_out_its_batches_and_nothing_else() {
+        assert_eq!(counts(500, ALL), [100, 200, 200, 40]);
+        assert_eq!(counts(2_000, ALL), [67, 200, 200, 40]);
     }
 
     #[test]
     fn what_is_urgent_waits_for_a_beat_only_in_bulk() {
         let urgent = Work { links: Some(Haste::Urgent), sync: Some(Haste::Urgent), ..ALL };
-        assert_eq!(counts(2_000, urgent)[..3], [100, 1000, 1000]);
+        assert_eq!(counts(2_000, urgent)[..3], [67, 1000, 1000]);
         assert_eq!(counts(90_000, urgent), counts(90_000, ALL));
     }
 
