@@ -78,6 +78,8 @@ pub const CURSOR_TICK: Duration = Duration::from_millis(90);
 pub const CROWDS_CURSOR_TICK: Duration = Duration::from_millis(170);
 /// A board's cursors may be delivered again. A drag's records are further apart, so each can take them along.
 pub const CURSOR_GAP: Duration = Duration::from_millis(40);
+/// The same on a board with a dozen viewers, where every second record of a drag takes them along.
+pub const CROWDS_CURSOR_GAP: Duration = Duration::from_millis(90);
 /// A board's cursors are this far ahead of their bytes' rate: the gap widens.
 pub const CURSOR_BURST: Duration = Duration::from_millis(500);
 /// A relay that has said it has no viewers gets a state, in case its news of one was lost.

@@ -17,7 +17,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, Map, RelayId, Time};
 
 use crate::owner::timers::{
-    BASE_KEPT_FOR, CROWDS_CURSOR_TICK, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY,
+    BASE_KEPT_FOR, CROWDS_CURSOR_GAP, CROWDS_CURSOR_TICK, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY,
 };
 
 /// From this many viewers up, ticks are slower.
@@ -46,6 +46,8 @@ pub struct Cursors {
     wanted_by: Time,
     released_at: Time,
     bytes: Budget,
+    /// Before this no edit takes the cursors along.
+    rides_from: Time,
     /// No tick comes before this.
     rests_until: Time,
     probed_at: Time,
@@ -149,6 +151,7 @@ impl Cursors {
         self.held_bytes[relay.index()] += state.record.len();
         self.held_bytes[relay.index()] -= replaced_bytes;
         let tick = if viewers >= CROWD { CROWDS_CURSOR_TICK } else { CURSOR_TICK };
+        self.rides_from = self.released_at + if viewers >= CROWD { CROWDS_CURSOR_GAP } else { CURSOR_GAP };
         let is_quiet = now - self.released_at > 2 * tick;
         let wanted_by = if is_quiet { now } else { now + tick.saturating_sub(state.waited) };
         self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
@@ -187,7 +190,8 @@ impl Cursors {
     /// What viewers get now, unless it is better left for the next tick.
     pub fn release(&mut self, arena: &mut Arena, now: Time) -> Option<Shown> {
         let wait_ms = (self.due()? - now).as_millis() as u8;
-        if now < self.rests_until || (wait_ms > 0 && self.has_more_waiting_than(EARLY_BYTES)) {
+        let must_wait = || now < self.rides_from || self.has_more_waiting_than(EARLY_BYTES);
+        if now < self.rests_until || (wait_ms > 0 && must_wait()) {
             return None;
         }
         let mut only_author = self.held[&self.waiting[0]].session;
