@@ -5,7 +5,8 @@ use smallvec::SmallVec;
 use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
-use tessellate_wire::{NodeId, Refusal, Topic};
+use tessellate_wire::shorthand::Short;
+use tessellate_wire::{Features, NodeId, Refusal, Topic};
 
 use super::Gateway;
 use super::backlogs::HARMLESS_BYTES;
@@ -58,7 +59,14 @@ impl Gateway {
         let session_named = |name: u64| self.sessions.named(from, name);
         match message {
             Down::Reply { session, pace, message } => {
-                if let Some((id, _)) = session_named(session) {
+                if let Some((id, session)) = session_named(session) {
+                    let short = session
+                        .release
+                        .features
+                        .contains(Features::BRIEF)
+                        .then(|| Short::of_saved(&message))
+                        .flatten();
+                    let message = short.map_or(message, |short| cx.arena.encode(&ToDevice::Short(short)));
                     self.reply(cx, id, pace, &message);
                 }
             }

@@ -3,6 +3,7 @@
 //! One thread takes the core's turns and runs the trunks. Whatever may be slow happens on other threads, which
 //! report through a mailbox: handshakes, a busy node's sockets, the core's jobs, the disk, and watched files.
 
+mod abridging;
 mod admin;
 mod blocklist;
 mod boot;

@@ -43,6 +43,8 @@ pub const BACKLOG_TURN: Duration = Duration::from_millis(1);
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
 /// An idle node writes to its disk, to see that it still syncs. One without any trunk calls another node.
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// A trunk's short names may start afresh, if there is no room for more. Frames with the ones before have arrived by then.
+pub const NAMES_LAST: Duration = Duration::from_secs(20);
 /// A request to the bucket fails, if it has no connection by then, gets nothing back for so long, or has not ended.
 pub const BUCKET_CONNECTS: Duration = Duration::from_secs(5);
 pub const BUCKET_CALL: Duration = Duration::from_secs(30);

@@ -365,6 +365,12 @@ impl<S: Store> Node<S> {
         self.owner.shared.cx.federation.features
     }
 
+    /// Those that the peer has named, while it answers.
+    pub fn features_of(&self, node: NodeId) -> Features {
+        let peer = self.owner.shared.cx.peers.get(node).filter(|peer| peer.is_up);
+        peer.and_then(|peer| peer.release).map_or(Features::NONE, |release| release.features)
+    }
+
     /// Shards that this node has given up, and keeps until their new owners have their records and votes.
     pub fn kept_shards(&self) -> Shards {
         self.owner.kept_shards()

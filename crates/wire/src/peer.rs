@@ -127,6 +127,9 @@ pub enum PeerMessage {
         user: UserId,
         waited_ms: u32,
     },
+    /// The rest of its body is a whole frame, with short names for ids that the trunk has carried before. Drivers make
+    /// and read it.
+    Abridged,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -27,11 +27,12 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS, TEAMS];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS, TEAMS, BRIEF];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
 const KEPT_SESSIONS: Feature = Feature { number: 1, name: "kept-sessions", scope: Scope::Link };
 const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
+const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
 
 impl Features {
     pub const NONE: Features = Features(0);
@@ -42,6 +43,10 @@ impl Features {
 
     /// A gateway knows [`ToRelay::Warned`](crate::device::ToRelay::Warned).
     pub const KEPT_SESSIONS: Features = Features::one(KEPT_SESSIONS.number);
+
+    /// A node knows [`PeerMessage::Abridged`](crate::peer::PeerMessage::Abridged), and a device
+    /// [`Short::Saved`](crate::shorthand::Short::Saved).
+    pub const BRIEF: Features = Features::one(BRIEF.number);
 
     /// A number that no feature can have gives the empty set.
     pub const fn one(number: u8) -> Features {

@@ -12,8 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::ToDevice;
 use crate::log::{Head, LogId, Records, Run};
+use crate::merkle::Proof;
+use crate::receipt::{SavedProof, Stored};
 use crate::record::Record;
-use crate::{BoardId, Hash, Map, Topic};
+use crate::{BoardId, Hash, Map, RelaySigned, Topic};
 
 /// An edit's kind, epoch, author and stream.
 const PREFIX_BYTES: usize = 45;
@@ -31,6 +33,15 @@ pub enum Short {
     Own { name: BoardName, thread: u8, digest: Hash },
     /// In place of a large run, likewise. On a slow link that would take as long to come back as to leave.
     OwnRun { topic: Topic, log: LogId, after: Head, digests: Vec<Hash> },
+    /// A proof of saving whose receipts leave out the root, since that follows from the records.
+    Saved { records: Proof, receipts: Vec<RelaySigned<Leaves>> },
+}
+
+/// The rest of a [`Stored`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaves {
+    except: Vec<u16>,
+    stale: Vec<u16>,
 }
 
 /// The start of a hash, which a group's id is already. So nobody can make a board that is mistaken for another.
@@ -55,6 +66,19 @@ struct Thread<End> {
     log: LogId,
     end: End,
     prefix: [u8; PREFIX_BYTES],
+}
+
+impl Short {
+    /// If the encoded message is a [`ToDevice::Saved`]. Its receipts must be for its records' root.
+    pub fn of_saved(message: &[u8]) -> Option<Short> {
+        const SAVED: usize = 10;
+        crate::framing::variant_of(message).filter(|variant| *variant == SAVED)?;
+        let Ok(ToDevice::Saved(SavedProof { records, receipts })) = crate::decode(message) else {
+            return None;
+        };
+        let shorten = |Stored { except, stale, .. }| Leaves { except, stale };
+        Some(Short::Saved { records, receipts: restate(receipts, shorten) })
+    }
 }
 
 impl Writer {
@@ -137,6 +161,11 @@ impl Reader {
                 let records = digests.iter().map(own).collect();
                 return Some(run_or_hint(topic, log, after, records));
             }
+            Short::Saved { records, receipts } => {
+                let root = records.root()?;
+                let receipts = restate(receipts, |Leaves { except, stale }| Stored { root, except, stale });
+                return Some(ToDevice::Saved(SavedProof { records, receipts }));
+            }
         };
         let (board, threads) = self.0.get_mut(&name)?;
         let (topic, Thread { log, end: after, prefix }) = (Topic::Board(*board), (*threads.get(index)?)?);
@@ -144,7 +173,7 @@ impl Reader {
         let (digest, records) = match short {
             Short::Start { record, .. } => whole(&record),
             Short::Next { rest, .. } => whole(&[&prefix[..], &rest].concat()),
-            Short::OwnRun { .. } => unreachable!("it belongs to no thread"),
+            Short::OwnRun { .. } | Short::Saved { .. } => unreachable!("it belongs to no thread"),
             Short::Own { digest, .. } => (digest, own(&digest).map(|record| Records::one(&record))),
         };
         advance(threads.iter_mut().flatten(), log, after.next(&digest));
@@ -168,6 +197,16 @@ impl Reader {
     pub fn forget(&mut self, board: BoardId) {
         self.0.remove(&name_of(board));
     }
+}
+
+fn restate<A, B>(receipts: Vec<RelaySigned<A>>, change: impl Fn(A) -> B) -> Vec<RelaySigned<B>> {
+    let restate = |RelaySigned { statement, relay, key, signature }| RelaySigned {
+        statement: change(statement),
+        relay,
+        key,
+        signature,
+    };
+    receipts.into_iter().map(restate).collect()
 }
 
 fn run_or_hint(topic: Topic, log: LogId, after: Head, records: Option<Records>) -> ToDevice {
@@ -237,6 +276,21 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_proof_comes_back_whole_without_its_roots() {
+        let tree = crate::merkle::Tree::over((0..20).map(|nth| Hash([nth; 32])));
+        let sign = |relay| {
+            let signer = crate::RelaySigner { relay, key: 1, secret: crate::crypto::Seed([1; 32]).into() };
+            signer.sign(Stored { root: tree.root(), except: vec![2], stale: vec![3, 7] })
+        };
+        let receipts = RelayId::ALL[..2].iter().copied().map(sign).collect();
+        let saved = ToDevice::Saved(SavedProof { records: tree.prove(&[7]), receipts });
+        let short = ToDevice::Short(Short::of_saved(&encode(&saved)).unwrap());
+        assert_eq!(encode(&saved).len() - encode(&short).len(), 65);
+        assert_eq!(Short::of_saved(&encode(&short)), None);
+        assert_eq!(read(&mut Reader::default(), short, None), Some(saved));
     }
 
     #[test]

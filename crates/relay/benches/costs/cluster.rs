@@ -133,7 +133,7 @@ impl Cluster {
                     arrivals.written.push((session, frame.len()));
                     let mut messages: Vec<ToDevice> = codec::messages(&frame).map(Result::unwrap).collect();
                     while let Some(message) = messages.pop() {
-                        match message {
+                        match crate::rig::with_whole_proof(message) {
                             ToDevice::Saved(proof) => self.proved += proof.records.leaves.len(),
                             ToDevice::Part(part) => {
                                 let took = Took { bytes: part.bytes.len() as u32, at: now };

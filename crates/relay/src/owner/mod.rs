@@ -289,6 +289,7 @@ impl<S: Store> Owner<S> {
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. }
             | PeerMessage::Admitted { .. }
+            | PeerMessage::Abridged
             | PeerMessage::Unknown(_) => {}
         }
     }

@@ -336,12 +336,14 @@ impl<S: Disk> Rig<S> {
                     if let Some(client) = clients.find(|client| client.session == session) {
                         for message in codec::messages(&frame).map(Result::unwrap) {
                             let ToDevice::Part(part) = message else {
-                                client.got.push(message);
+                                client.got.push(with_whole_proof(message));
                                 continue;
                             };
                             let took = Took { bytes: part.bytes.len() as u32, at: self.now };
                             let whole = client.assembler.take(part).unwrap().unwrap_or_default();
-                            client.got.extend(codec::messages(&whole).map(Result::unwrap));
+                            client
+                                .got
+                                .extend(codec::messages(&whole).map(Result::unwrap).map(with_whole_proof));
                             if client.is_reading {
                                 node.handle_device_frame(session, &encode(&ToRelay::Took(took)));
                             }
@@ -382,4 +384,10 @@ fn batched_records(frame: &[u8]) -> usize {
         _ => vec![],
     });
     entries.map(|entry| entry.run.records.iter().count()).sum()
+}
+
+pub fn with_whole_proof(message: ToDevice) -> ToDevice {
+    use tessellate_wire::shorthand::{Reader, Short};
+    let ToDevice::Short(short @ Short::Saved { .. }) = message else { return message };
+    Reader::default().expand(short, |_| None).unwrap()
 }
