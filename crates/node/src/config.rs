@@ -175,7 +175,7 @@ impl Default for Disk {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { turn_us: 2_000, max_packet_bytes: 8_952, worker_threads: None }
+        Tuning { turn_us: 2_500, max_packet_bytes: 8_952, worker_threads: None }
     }
 }
 

@@ -1,8 +1,8 @@
 //! The main thread: takes the core's turns and carries out what it asks.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
@@ -10,14 +10,16 @@ use tessellate_relay::{Boot, Lag, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::peer::Lane;
 use tessellate_wire::release::Scope;
 use tessellate_wire::{Charter, Clock, Features, NodeId, RelaySet, Release, Shards, Time};
 
+use crate::abridging::Abridging;
 use crate::cluster::node_name;
 use crate::devices::Devices;
 use crate::devices::entrance::Entrance;
 use crate::jobs::Jobs;
-use crate::mailbox::{DiskSpace, Input};
+use crate::mailbox::{DiskSpace, Input, Inputs};
 use crate::orders::Orders;
 use crate::report::Effort;
 use crate::timers::{ANNOUNCEMENT, BACKLOG_TURN, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
@@ -41,7 +43,7 @@ pub enum Exit {
 pub struct Parts {
     pub home: Home,
     pub poll: Poll,
-    pub inputs: mpsc::Receiver<Input>,
+    pub inputs: Inputs,
     pub trunks: Trunks,
     pub jobs: Jobs,
     pub devices: Devices,
@@ -52,14 +54,13 @@ pub struct Parts {
 pub struct Driver {
     parts: Parts,
     core: Node<DiskStore>,
+    abridging: Abridging,
     boot: Boot,
     run: u32,
     started: Instant,
     space: DiskSpace,
     last_turn: Duration,
     has_unread_inputs: bool,
-    /// The input that ended the last rest, for the next turn.
-    interruption: Option<Input>,
     leaving: Option<Leaving>,
     /// When the map dropped this node, if that was since its start.
     dropped_at: Option<Instant>,
@@ -109,6 +110,7 @@ impl Driver {
         }
         Driver {
             core,
+            abridging: Abridging::default(),
             parts,
             boot,
             run: u32::from_le_bytes(files::random()),
@@ -116,7 +118,6 @@ impl Driver {
             space: DiskSpace::default(),
             last_turn: Duration::ZERO,
             has_unread_inputs: true,
-            interruption: None,
             leaving: None,
             dropped_at: None,
             turns: 0,
@@ -169,8 +170,7 @@ impl Driver {
             spacing = spacing.min(BACKLOG_TURN);
         }
         let soon = beat.min(last_turn + spacing);
-        let left = soon.checked_duration_since(Instant::now());
-        self.interruption = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok());
+        soon.checked_duration_since(Instant::now()).into_iter().for_each(|left| self.parts.inputs.rest(left));
     }
 
     fn time(&self, instant: Instant) -> Time {
@@ -178,7 +178,7 @@ impl Driver {
     }
 
     fn wait(&self) -> Duration {
-        if self.has_unread_inputs || self.interruption.is_some() {
+        if self.has_unread_inputs {
             return Duration::ZERO;
         }
         let now = Instant::now();
@@ -213,8 +213,7 @@ impl Driver {
 
     fn end_turn(&mut self, now: Instant) {
         // Last, so that a sync which ended during the reads is answered in this turn.
-        let inputs = self.interruption.take().into_iter().chain(self.parts.inputs.try_iter());
-        let inputs: Vec<Input> = inputs.take(INPUTS_PER_TURN).collect();
+        let inputs = self.parts.inputs.take(INPUTS_PER_TURN);
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
         if let Some(step) = self.core.poll_charter() {
@@ -244,8 +243,10 @@ impl Driver {
         while self.core.handle_put_off_frame() && has_time() {}
         let mut charters = Vec::new();
         let first_arrival = self.parts.trunks.receive(|arrival| match arrival {
-            Arrival::Frame(from, lane, frame) if has_time() => self.core.handle_peer_frame(from, lane, frame),
-            Arrival::Frame(from, lane, frame) => self.core.put_off_peer_frame(from, lane, frame),
+            Arrival::Frame(from, lane, frame) => match self.abridging.expand(from, frame) {
+                frame if has_time() => self.core.handle_peer_frame(from, lane, frame),
+                frame => self.core.put_off_peer_frame(from, lane, frame),
+            },
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Order(call, order) => self.parts.orders.take(call, order),
             Arrival::Question(call, text) => {
@@ -262,6 +263,10 @@ impl Driver {
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Peer { to, lane, frame, is_awaited } => {
+                    let frame = match lane {
+                        Lane::Live => self.abridging.abridge(to, self.core.features_of(to), frame, now),
+                        _ => frame,
+                    };
                     self.parts.trunks.send_with(now, to, lane, frame, is_awaited)
                 }
                 Output::Job(job) => self.parts.jobs.submit(job),
@@ -269,6 +274,9 @@ impl Driver {
                 Output::Device { session, frame } => self.parts.devices.send(session, frame),
                 Output::Close { session } => self.parts.devices.close(session),
             }
+        }
+        while let Some((to, frame)) = self.abridging.poll_complaint() {
+            self.parts.trunks.send_with(now, to, Lane::Live, frame, true);
         }
         self.parts.trunks.flush(Instant::now());
         self.core.set_backed_up_gateways(self.parts.trunks.backed_up());

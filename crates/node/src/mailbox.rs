@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -51,12 +52,35 @@ pub struct DiskSpace {
 pub struct Mailbox {
     sender: mpsc::Sender<Input>,
     waker: Arc<Waker>,
+    bell: mpsc::SyncSender<()>,
+}
+
+/// The main thread's end.
+pub struct Inputs {
+    receiver: mpsc::Receiver<Input>,
+    rings: mpsc::Receiver<()>,
+}
+
+impl Inputs {
+    /// Ends early only for an input that edits wait for. A turn of its own for each new connection would cost more
+    /// than the connection.
+    pub fn rest(&self, span: Duration) {
+        _ = self.rings.recv_timeout(span);
+    }
+
+    pub fn take(&self, most: usize) -> Vec<Input> {
+        _ = self.rings.try_recv();
+        self.receiver.try_iter().take(most).collect()
+    }
 }
 
 impl Mailbox {
-    pub fn new(registry: &Registry, token: Token) -> io::Result<(Mailbox, mpsc::Receiver<Input>)> {
-        let (sender, receiver) = mpsc::channel();
-        Ok((Mailbox { sender, waker: Arc::new(Waker::new(registry, token)?) }, receiver))
+    pub fn new(registry: &Registry, token: Token) -> io::Result<(Mailbox, Inputs)> {
+        let ((sender, receiver), (bell, rings)) = (mpsc::channel(), mpsc::sync_channel(1));
+        Ok((
+            Mailbox { sender, waker: Arc::new(Waker::new(registry, token)?), bell },
+            Inputs { receiver, rings },
+        ))
     }
 
     /// Blocks until the main thread has answered.
@@ -68,8 +92,11 @@ impl Mailbox {
 
     /// Does nothing once the node has stopped.
     pub fn post(&self, input: Input) {
+        let is_urgent = matches!(input, Input::Synced(_) | Input::DevicesRead);
         if self.sender.send(input).is_ok() {
             self.waker.wake().expect("an open waker can be woken");
+            // A bell that has been rung and not heard yet needs no second ring.
+            is_urgent.then(|| self.bell.try_send(()));
         }
     }
 }

@@ -164,6 +164,6 @@ mod tests {
         }
         assert!(!answers.is_empty() && answers.iter().all(|retry| *retry == Duration::from_secs(1)));
         assert_eq!(answers.len() as u64, entrance.turned_away());
-        assert!(inputs.try_recv().is_err());
+        assert!(inputs.take(1).is_empty());
     }
 }
