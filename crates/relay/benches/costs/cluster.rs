@@ -132,8 +132,8 @@ impl Cluster {
                     self.cost.writes += usize::from(self.counted.contains(relay));
                     arrivals.written.push((session, frame.len()));
                     let mut messages: Vec<ToDevice> = codec::messages(&frame).map(Result::unwrap).collect();
-                    while let Some(message) = messages.pop() {
-                        match crate::rig::with_whole_proof(message) {
+                    while let Some(message) = messages.pop().map(crate::rig::with_whole_proof) {
+                        match message {
                             ToDevice::Saved(proof) => self.proved += proof.records.leaves.len(),
                             ToDevice::Part(part) => {
                                 let took = Took { bytes: part.bytes.len() as u32, at: now };
