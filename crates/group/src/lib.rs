@@ -54,7 +54,7 @@ pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
-    Unseen, WriteRight, rules_in_use,
+    Unseen, WriteRight, has_room_for_key, rules_in_use,
 };
 pub use value::{EpochHeader, EpochValue};
 

@@ -424,11 +424,11 @@ impl Directory {
         self.packages_of_kind(PackageKind::LastResort).collect()
     }
 
-    /// Adds the user with a package for each device, and an admin with its recovery key too.
+    /// Adds the user with a package for each device, and last for its recovery key.
     pub fn add(&self, role: Role, unix_s: u64, rng: &mut Rng) -> Action {
         let mut packages: Vec<_> =
             self.device_lists().map(|(_, list)| list.pick(unix_s, rng).clone()).collect();
-        packages.extend(self.recovery_package().filter(|_| role == Role::Admin));
+        packages.extend(self.recovery_package());
         Action::Add { user: self.user, role, packages, revocations: self.revocations_to_carry() }
     }
 

@@ -10,7 +10,7 @@ use super::confirming::Ending;
 use super::group::{Goal, Group};
 use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
-use super::{Role, Shared, Status};
+use super::{Shared, Status, Vault, VaultSecret};
 use crate::refused::OVERTAKEN;
 use tessellate_device_base::timers::{FIRST_RETRY, LONGEST_RETRY};
 
@@ -52,6 +52,17 @@ impl Membership {
         self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
         self.groups.touch_where(|group| group.info().status == Status::Joining).for_each(Group::sync);
         Ok(())
+    }
+
+    /// Refuses a key that, as far as the device knows, would start no device of this user.
+    pub fn wrap_recovery_key(
+        &self,
+        host: &mut impl Host,
+        key: &RecoveryKey,
+        secret: &VaultSecret,
+    ) -> Result<Vault, Error> {
+        self.check_key(key)?;
+        Ok(Vault::wrap(key, secret, host.rng()))
     }
 
     /// Whether the device still holds the recovery key, in memory.
@@ -215,8 +226,7 @@ impl Membership {
                 let package = context.account.directory.recovery_package();
                 for group in self.groups.touch_where(Group::is_seated) {
                     // The new key's seat comes first, so that the group is never without one.
-                    if let Some(package) = package.clone().filter(|_| group.info().role == Some(Role::Admin))
-                    {
+                    if let Some(package) = package.clone().filter(|_| group.has_room_for_own_key(context)) {
                         group.wish(context, Goal::Act(Action::AddDevice(package)), Some(change));
                         // The key finds its seats by the inbox, which relays may have lost in a restore.
                         context.invite_own_user(group.id(), None);

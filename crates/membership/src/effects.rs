@@ -3,7 +3,7 @@
 //! Each part in a group is checked against the roster as it ends, and each change to the user's devices against the
 //! directory.
 
-use tessellate_group::{Action, PackageKind, Role, Roster};
+use tessellate_group::{Action, PackageKind, Roster};
 use tessellate_wire::DeviceId;
 
 use super::Refused;
@@ -17,8 +17,11 @@ impl Goal {
     pub(super) fn shortfall(&self, roster: &Roster, account: &Account) -> Option<Part> {
         let own_role = roster.role(account.identity().user());
         // The role or the new key stands, so the change is not refused.
-        let key_unseated =
-            |user| Part::PartlyAdded { epoch: roster.epoch(), user, why: Refused(KEY_UNSEATED.into()) };
+        let key_unseated = |user| Part::PartlyAdded {
+            epoch: roster.epoch(),
+            user,
+            why: Refused(format!("this user's {KEY_UNSEATED}")),
+        };
         match self {
             _ if roster.is_deleted() => None,
             // A link changes no member's role, or a user could undo its demotion with the link that it joined by.
@@ -27,11 +30,10 @@ impl Goal {
                 let is_short = roster.invites().any(|(open, invite)| open == link && invite.role > held);
                 is_short.then(|| Part::Refused(Refused(ROLE_STAYS.into())))
             }
-            Goal::SeatRecoveryKey(user) => {
-                roster.admins_without_recovery().find(|admin| admin == user).map(key_unseated)
-            }
+            Goal::SeatRecoveryKey(user) => roster.owes_key_a_seat(*user).then(|| key_unseated(*user)),
             Goal::Act(Action::AddDevice(key)) if key.kind == PackageKind::Recovery => {
-                let is_owed = own_role == Some(Role::Admin) && account.directory.trusts(&key.credential);
+                let is_owed =
+                    roster.has_room_for_key(own_role?, 0) && account.directory.trusts(&key.credential);
                 (is_owed && roster.seat(key.device()?).is_none()).then(|| key_unseated(key.credential.user))
             }
             _ => None,

@@ -34,6 +34,7 @@ mod retry;
 mod revoking;
 mod text;
 mod timers;
+mod vault;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -60,6 +61,7 @@ use tessellate_device_base::{Code, Store, agenda, question, rows};
 pub use tessellate_group::{ContentKey, Identity, InviteLink, LinkTerms, Role};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Time, Topic};
+pub use vault::{Vault, VaultError, VaultSecret};
 
 pub struct Membership {
     shared: Shared,
@@ -216,14 +218,16 @@ impl Membership {
         self.shared.account.refill_at().map_or(self.upkeep_at, |at| at.min(self.upkeep_at))
     }
 
-    /// Refills key packages, looks at parked invitations, and rotates keys that have grown old, a few groups at a time.
+    /// Refills key packages, looks at parked invitations and for unseated keys, and rotates keys that have grown old, a few groups at a time.
     fn upkeep(&mut self, host: &mut dyn Host) {
         const PERIOD: std::time::Duration = std::time::Duration::from_secs(600);
         const ROTATIONS: usize = 16;
+        const FIRST_LOOKS: usize = 256;
         let clock = host.clock();
         self.upkeep_at = clock.now + PERIOD;
         self.shared.account.upkeep(host, &mut self.shared.changes);
         self.groups.retry_parked(host);
+        self.groups.touch_where(Group::has_yet_to_look_for_keys).take(FIRST_LOOKS).for_each(Group::review);
         let Some(age) = self.shared.settings.rotate_after else { return };
         for group in self.groups.touch_where(|group| group.is_rotation_due(clock.unix_s, age)).take(ROTATIONS)
         {

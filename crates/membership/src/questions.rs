@@ -197,6 +197,11 @@ impl Membership {
         self.groups.get(group).is_some_and(Group::awaits_seat)
     }
 
+    /// Whether only another member can give the device its seat.
+    pub fn awaits_member(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::awaits_member)
+    }
+
     /// Whether the device has read its user's mail from a majority of relays, and its key packages, name, link codes
     /// and revocations are saved, and it has looked for its seat in each group that it was invited back to. That never comes about for a device that [is turned down](Self::standing).
     pub fn is_account_settled(&self) -> bool {

@@ -16,8 +16,7 @@ pub(super) const ROLE_STAYS: &str =
     "already a member, in a lower role than the link's; only an admin can raise it";
 pub(super) const OVERTAKEN: &str =
     "another device revoked this one, or replaced or used the recovery key, first";
-pub(super) const KEY_UNSEATED: &str =
-    "this admin's recovery key has no seat, so a recovery would wait for another member";
+pub(super) const KEY_UNSEATED: &str = "recovery key has no seat, so a recovery would wait for another member";
 pub(super) const LINK_IS_OLDER: &str =
     "this user has gone from the group since the invite link was made, and needs a new one";
 pub(super) const LEAVE_LAPSED: &str =

@@ -16,6 +16,7 @@ use crate::storage::AnyStorage;
 use crate::{Connectivity, DeviceId, DeviceInfo, Enrolment, Error, Event, Group, GroupId, GroupInfo};
 use crate::{DeviceStanding, Revoking};
 use crate::{InviteLink, LinkCode, Options, Pending, RecoveryKey, RelayId, Result, Role, Storage, UserId};
+use crate::{Vault, VaultSecret};
 
 const EVENT_BUFFER: usize = 1024;
 
@@ -247,6 +248,11 @@ impl Client {
     /// `new` comes from [`next_recovery_key`]. It works in place of `current` once the change has committed.
     pub fn replace_recovery_key(&self, current: &RecoveryKey, new: &RecoveryKey) -> Result<Pending> {
         self.request_change(|membership, host| membership.replace_recovery_key(host, current, new))
+    }
+
+    /// A vault that the app's server can keep. [`Vault::open`] gives the key back, for an [`Enrolment::Recover`].
+    pub fn wrap_recovery_key(&self, key: &RecoveryKey, secret: &VaultSecret) -> Result<Vault> {
+        self.with_membership(|membership, host| Ok(membership.wrap_recovery_key(host, key, secret)?))
     }
 
     /// The key of an [`Enrolment::Recover`] is never stored. Pass it again if the client was closed before it

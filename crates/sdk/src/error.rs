@@ -30,6 +30,8 @@ pub enum Error {
     BadUpdate(#[from] BadUpdate),
     #[error(transparent)]
     Version(crate::VersionError),
+    #[error(transparent)]
+    Vault(#[from] crate::VaultError),
     #[error("{0}")]
     Federation(String),
     #[error("the attachment could not be read: {0}")]
@@ -59,6 +61,7 @@ impl Error {
             Error::BadUpdate(_) | Error::Federation(_) | Error::Source(_) | Error::NestedCall => {
                 Code::Invalid
             }
+            Error::Vault(error) => error.code(),
             Error::InUse(_) => Code::InUse,
             Error::WrongStorageKey => Code::WrongKey,
             Error::Version(error) => tessellate_device::Error::from(error.clone()).code(),

@@ -44,7 +44,7 @@ pub use storage::{MemoryStorage, SqliteStorage, Storage, unlock};
 pub use tessellate_device::membership::{
     Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, DeviceStanding, DeviceState, Enrolment,
     Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode, LinkTerms, MemberInfo,
-    RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
+    RecoveryKey, Refused, Revoking, Role, Status, Vault, VaultError, VaultSecret, check_device_name,
 };
 pub use tessellate_device::{
     Batch, BoardInfo, BoardStatus, Code, Config, Connectivity, EditId, EditState, Edits, Encrypted, Finding,

@@ -424,11 +424,11 @@ impl Life {
             }
         }
         self.world.settle();
-        for user in self.users.iter().filter(|user| self.roles.get(&user.id) == Some(&Role::Admin)) {
+        for user in self.users.iter().filter(|user| self.roles.contains_key(&user.id)) {
             self.world.devices().into_iter().for_each(|device| self.world.destroy(device));
             let found = self.world.add_device(Enrolment::Recover(user.key.clone()));
             self.world.open(found, group);
-            self.world.run_until("an admin's key alone reads every saved edit", |world| {
+            self.world.run_until("a member's key alone reads every saved edit", |world| {
                 let board = world.board(found, group);
                 world.is_member(found, group) && self.saved.iter().all(|key| board.contains_key(key))
             });

@@ -33,7 +33,7 @@ impl<S: Store, D: Document> Device<S, D> {
             |group| (is_device_well && waiting.contains(&group)).then(|| self.diagnose_changes(group));
         findings.extend(of_changes(None));
         for info in self.core.membership.groups() {
-            let (board, found) = (Some(info.group.first_board()), diagnose_group(info));
+            let (board, found) = (Some(info.group.first_board()), self.diagnose_group(info));
             findings.extend(found.or_else(|| of_changes(Some(info.group))).map(|it| Finding { board, ..it }));
         }
         for id in BTreeSet::from_iter(
@@ -110,7 +110,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if findings.is_empty() && (unsaved > 0 || status.is_open && !status.is_synced) {
             findings.extend(match self.core.context.refusals.by_board.get(&id) {
                 Some(refusal) => Some(finding(refusal.into(), refusal)),
-                None if !is_device_well || group.and_then(diagnose_group).is_some() => None,
+                None if !is_device_well || group.and_then(|info| self.diagnose_group(info)).is_some() => None,
                 None if unsaved > 0 => {
                     Some(finding(Code::Saving, "edits or attachments are on their way to relays"))
                 }
@@ -127,21 +127,24 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         findings
     }
-}
 
-fn diagnose_group(info: &GroupInfo) -> Option<Finding> {
-    if info.needs_upgrade {
-        Some(finding(Code::NeedsUpgrade, Error::NeedsUpgrade))
-    } else if info.status == Status::Joining {
-        Some(finding(
-            Code::Joining,
-            "a group may be waiting for one of its members to come online and let this device in",
-        ))
-    } else if info.is_leaving {
-        Some(finding(Code::AwaitsMember, "leaving a group waits for another of its members to come online"))
-    } else {
-        let message = "a group's title waits for a member that has its key to come online";
-        info.is_title_stale.then(|| finding(Code::AwaitsMember, message))
+    fn diagnose_group(&self, info: &GroupInfo) -> Option<Finding> {
+        if info.needs_upgrade {
+            Some(finding(Code::NeedsUpgrade, Error::NeedsUpgrade))
+        } else if info.status == Status::Joining && self.core.membership.awaits_member(info.group) {
+            let message = "a group waits for one of its members to come online and let this device in";
+            Some(finding(Code::AwaitsMember, message))
+        } else if info.status == Status::Joining {
+            Some(finding(Code::Joining, "the device has yet to get into a group"))
+        } else if info.is_leaving {
+            Some(finding(
+                Code::AwaitsMember,
+                "leaving a group waits for another of its members to come online",
+            ))
+        } else {
+            let message = "a group's title waits for a member that has its key to come online";
+            info.is_title_stale.then(|| finding(Code::AwaitsMember, message))
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod link_users;
 mod pardon;
 mod past;
 mod precedence;
+mod recovery_keys;
 mod rekeying;
 mod removal;
 mod room;
@@ -25,11 +26,12 @@ pub(crate) use draft::{Decision, Draft};
 use extension::{Extension, Fifth, Fourth, Sixth, Standing};
 pub(crate) use past::Past;
 pub use precedence::Subject;
+pub use recovery_keys::has_room_for_key;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
 use tessellate_wire::identity::Credential;
-use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash, Set, StreamId, UserId};
+use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash, StreamId, UserId};
 
 pub use unseen::Unseen;
 pub use versions::rules_in_use;
@@ -244,15 +246,6 @@ impl Roster {
 
     pub fn trusts_holder(&self, credential: &Credential) -> bool {
         self.trusts(credential.user, &chain(credential))
-    }
-
-    /// The admins whose recovery key has no seat.
-    pub fn admins_without_recovery(&self) -> impl Iterator<Item = UserId> {
-        let keys = self.seats.values().filter(|seat| seat.kind == SeatKind::Recovery);
-        let seated: Set<UserId> = keys.map(|seat| seat.user).collect();
-        self.users()
-            .filter(move |(user, role)| *role == Role::Admin && !seated.contains(user))
-            .map(|(user, _)| user)
     }
 
     pub fn users(&self) -> impl Iterator<Item = (UserId, Role)> {

@@ -10,7 +10,7 @@ use crate::revocation::Revoked;
 use crate::{KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, Reason, Role};
 
 /// The last seats are for admins to give, so that a link's holder cannot leave them none by making up users.
-const ADMINS_SEATS: usize = 500;
+pub(super) const ADMINS_SEATS: usize = 500;
 /// Revocations stay in the roster for good.
 const MAX_REVOKED_DEVICES: usize = 256;
 /// With the link codes that those and the seated devices have used up.

@@ -3,6 +3,7 @@
 use tessellate_consensus::is_certified;
 use tessellate_group::{
     Action, Directory, MAX_INTENT_BYTES_PER_EPOCH, Member, PackageKind, Revocation, Role, Roster,
+    has_room_for_key,
 };
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
@@ -10,6 +11,7 @@ use tessellate_wire::{Map, Time, UserId, encode};
 
 use super::kept_epochs::keep_epoch;
 use super::replica::Replica;
+use super::seating::without_key;
 use super::{Context, Goal, Group};
 use crate::changes::Part;
 use crate::refused::REVOKED_SINCE;
@@ -58,6 +60,8 @@ impl Group {
                 && bytes < MAX_INTENT_BYTES_PER_EPOCH
             {
                 let add = directory.add(*role, unix_s, context.host.rng());
+                let has_room = has_room_for_key(*role, context.rules_in_use(), 2 * members.len());
+                let add = if has_room { add } else { without_key(add) };
                 bytes += encode(&add).len();
                 offered.insert(lookup.user, add.clone());
                 actions.push(add);

@@ -1,6 +1,6 @@
 //! Letting oneself in, with nobody else online.
 //!
-//! An invite link, a link code and an admin's recovery key each have a seat whose keys derive from their secret. Its
+//! An invite link, a link code and a recovery key each have a seat whose keys derive from their secret. Its
 //! holder follows the epochs in that seat and commits its own device's add. Nothing here is stored: after
 //! a restart the device either finds its Welcome or starts again. [`super::guests`] holds a group's guests.
 

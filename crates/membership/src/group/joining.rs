@@ -183,6 +183,11 @@ impl Group {
             || self.summary.invited_unix_s.is_some() && !seeking.is_some_and(Seeking::is_turned_away)
     }
 
+    /// Whether relays hold the device's request for a seat, and it has no secret that could let it in.
+    pub fn awaits_member(&self) -> bool {
+        self.seeking.as_deref().is_some_and(Seeking::is_admitted) && !self.guests.is_any_hopeful()
+    }
+
     /// Whether the user is in the group, or may be.
     pub fn may_be_users(&self) -> bool {
         let is_invited = self.summary.invited_unix_s.is_some() || self.info().status == Status::Joining;

@@ -112,6 +112,9 @@ pub(super) struct Summary {
     /// The user was still a member when the group was cleared, so a pardon may bring it back.
     #[serde(deserialize_with = "crate::rows::or_default")]
     was_cleared_with_user: bool,
+    /// The device has asked for the seats that it can give to recovery keys, as no release before 0.8 did.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    has_looked_for_keys: bool,
 }
 
 /// The rest of the device, as a group sees it.
@@ -181,6 +184,7 @@ impl Group {
             is_title_stale: false,
             mailed_links: Vec::new(),
             was_cleared_with_user: false,
+            has_looked_for_keys: false,
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
@@ -297,6 +301,7 @@ impl Group {
     }
 
     pub fn sync(&mut self) {
+        self.upkeep.needs_review |= self.has_yet_to_look_for_keys();
         match self.info().status {
             Status::Member => self.nudge = Some(Nudge::for_sync()),
             Status::Joining | Status::Removed => self.seek_urgently(),

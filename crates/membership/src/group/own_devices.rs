@@ -1,6 +1,6 @@
 //! Keeping a group's seats in line with the directory of this device's user.
 
-use tessellate_group::{Action, KeyPackage, PackageKind, Revocation, Role, Roster};
+use tessellate_group::{Action, KeyPackage, PackageKind, Revocation, Roster};
 use tessellate_wire::identity::Credential;
 
 use crate::account::Account;
@@ -47,7 +47,7 @@ fn unseated_heir(account: &Account, roster: &Roster, handover: &Revocation) -> O
     is_owed.then(|| account.directory.last_resort_packages().into_iter().find(|it| it.credential == *heir))?
 }
 
-/// An admin's recovery key, and the open link codes that this device has made.
+/// The user's recovery key, and the open link codes that this device has made.
 pub(super) fn unseated_secrets(
     account: &Account,
     roster: &Roster,
@@ -60,7 +60,8 @@ pub(super) fn unseated_secrets(
             && held.credential.certifier() == identity.credential
             && directory.trusts(&held.credential)
     };
-    let recovery = directory.recovery_package().filter(|_| roster.role(identity.user()) == Some(Role::Admin));
+    let has_room = roster.role(identity.user()).is_some_and(|role| roster.has_room_for_key(role, 0));
+    let recovery = directory.recovery_package().filter(|_| has_room);
     let secrets = recovery.into_iter().chain(directory.holders().filter(is_open_code).cloned());
     secrets.filter(|package| package.device().is_some_and(|seat| roster.seat(seat).is_none()))
 }

@@ -3,17 +3,22 @@
 //! These wishes are parts of another change, which stands whatever comes of them. A device that is left out can still
 //! ask for its seat.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tessellate_group::{Action, KeyPackage, PackageKind, Role, Roster};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
-use tessellate_wire::{DeviceId, UserId, encode};
+use tessellate_wire::{DeviceId, Set, UserId, encode};
 
+use super::replica::Replica;
 use super::{Context, Goal, Group};
-use crate::ChangeId;
+use crate::{ChangeId, Status};
 
 /// Leaves room for the record's header and signature.
 const MAX_ACTION_BYTES: usize = MAX_RECORD_BYTES - 1024;
+/// Each is looked up, and has a wish that every turn looks at.
+const KEYS_AT_ONCE: usize = 256;
+/// Whoever joins by a link seats its own key next, and is left so many epochs for that.
+const OWN_TURN_EPOCHS: u64 = 8;
 
 impl Goal {
     /// The user whose directory it is signed from.
@@ -38,20 +43,61 @@ impl Goal {
 }
 
 impl Group {
-    /// Whoever has made an admin, or replaced its key, may be gone before the key has a seat. So the epoch's committer
-    /// sees to that too.
-    pub(super) fn seat_admins_keys(&mut self, context: &mut Context) {
-        let (own, Some(replica)) = (context.account.identity(), &self.replica) else { return };
-        if self.info().committer != Some(own.device()) {
-            return;
+    /// Whoever owes a recovery key its seat may be gone before it has one, or run a release that seated only admins'.
+    /// So the epoch's committer sees to that too, and every admin does once after its upgrade.
+    pub(super) fn seat_others_keys(&mut self, context: &mut Context) {
+        let (own, is_admin) = (context.account.identity(), self.info().role >= Some(Role::Admin));
+        let is_first_look = !self.summary.has_looked_for_keys;
+        let is_due = self.info().committer == Some(own.device()) || is_admin && is_first_look;
+        let mut has_more = false;
+        if let Some(roster) = self.replica.as_ref().filter(|_| is_due).map(|replica| replica.member.roster())
+        {
+            // The others would cost a viewer or an editor its allowance.
+            let lacking =
+                roster.users_with_unseated_keys().filter(|(_, role)| is_admin || *role >= Role::Admin);
+            let mut lacking: BTreeMap<UserId, Role> =
+                lacking.filter(|(user, _)| *user != own.user()).collect();
+            let busy: Set<UserId> = self.wishes.values().filter_map(|wish| wish.goal.looks_up()).collect();
+            let tried = &mut self.upkeep.unseated_keys;
+            tried.retain(|user| lacking.contains_key(user));
+            tried.extend(lacking.keys().filter(|user| busy.contains(user)));
+            lacking.retain(|user, _| !tried.contains(user));
+            if !is_first_look && !lacking.is_empty() {
+                let joinings = roster.joinings();
+                let is_new =
+                    |user| joinings.get(&user).is_some_and(|at| at + OWN_TURN_EPOCHS > roster.epoch());
+                lacking.retain(|user, role| *role >= Role::Admin || !is_new(*user));
+            }
+            let batch: Vec<UserId> =
+                lacking.keys().copied().take(KEYS_AT_ONCE.saturating_sub(busy.len())).collect();
+            has_more = batch.len() < lacking.len();
+            tried.extend(&batch);
+            batch.into_iter().for_each(|user| self.wish(context, Goal::SeatRecoveryKey(user), None));
         }
-        let mut lacking: BTreeSet<UserId> = replica.member.roster().admins_without_recovery().collect();
-        lacking.remove(&own.user());
-        let mut tried = std::mem::replace(&mut self.upkeep.unseated_keys, lacking.clone());
-        tried.extend(self.wishes.values().filter_map(|wish| wish.goal.looks_up()));
-        for admin in lacking.difference(&tried).copied() {
-            self.wish(context, Goal::SeatRecoveryKey(admin), None);
+        if self.summary.has_looked_for_keys == has_more {
+            self.summary_mut().has_looked_for_keys = !has_more;
         }
+    }
+
+    /// Whether an earlier release may have left keys without seats here.
+    pub fn has_yet_to_look_for_keys(&self) -> bool {
+        self.info().status == Status::Member && !self.summary.has_looked_for_keys
+    }
+
+    pub fn has_room_for_own_key(&mut self, context: &Context) -> bool {
+        self.info().role.is_some_and(|role| {
+            role >= Role::Admin
+                || self
+                    .member(context.host, context.account)
+                    .is_some_and(|it| it.roster().has_room_for_key(role, 0))
+        })
+    }
+
+    /// The add of a user who has been looked up. It brings the user's recovery key if the group has room.
+    pub(super) fn with_key_if_room(&self, add: Action, role: Role) -> Action {
+        let has_room =
+            |replica: &Replica| replica.member.roster().has_room_for_key(role, 2 * self.wishes.len());
+        if self.replica.as_deref().is_none_or(has_room) { add } else { without_key(add) }
     }
 
     pub fn is_seating_devices(&self) -> bool {
@@ -70,7 +116,7 @@ impl Group {
                 let is_unseated = |device: &DeviceId| roster.seat(*device).is_none();
                 context.is_mail_fresh.then(|| context.account.directory.devices().iter().any(is_unseated))
             }
-            Goal::SeatRecoveryKey(user) => Some(roster.admins_without_recovery().any(|admin| admin == user)),
+            Goal::SeatRecoveryKey(user) => Some(roster.owes_key_a_seat(user)),
             ref goal => Some(goal.looks_up().is_some_and(|user| roster.role(user).is_some())),
         }
     }
@@ -110,4 +156,11 @@ impl Group {
         }
         add
     }
+}
+
+pub(super) fn without_key(mut add: Action) -> Action {
+    if let Action::Add { packages, .. } = &mut add {
+        packages.retain(|package| package.kind != PackageKind::Recovery);
+    }
+    add
 }

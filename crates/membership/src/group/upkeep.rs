@@ -27,7 +27,7 @@ pub(super) struct Upkeep {
     pub checkpoints_resume_at: Time,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     pub asked: Vec<Action>,
-    /// The same for the admins whose recovery keys had no seat at the last look.
+    /// The same for the users whose recovery keys had no seat at the last look.
     pub unseated_keys: BTreeSet<UserId>,
 }
 
@@ -97,7 +97,7 @@ impl Group {
         let is_sure = !context.account.confirming.is_in_doubt(&context.account.directory);
         if self.is_current() && is_sure && std::mem::take(&mut self.upkeep.needs_review) {
             self.find_chores(context);
-            self.seat_admins_keys(context);
+            self.seat_others_keys(context);
             self.plan_key_search(context);
             return self.advance_key_search(context).into_iter().chain(self.upkeep.fill_at).min();
         }

@@ -47,7 +47,7 @@ pub(crate) enum Goal {
         user: UserId,
         after: Option<DeviceId>,
     },
-    /// If the user is an admin by then.
+    /// If the group owes it a seat by then.
     SeatRecoveryKey(UserId),
     /// Met when a majority's word shows that the recovery key in epoch 0 is the current one, or its seat has gone.
     CheckRecoveryKey,
@@ -347,7 +347,7 @@ impl Group {
                     served.extend(self.repeated_leaves(id))
                 }
                 // The package that was left out may be that of a key which has just been replaced.
-                (&Goal::Add { user, role: Role::Admin }, Part::PartlyAdded { .. }, change) => {
+                (&Goal::Add { user, .. }, Part::PartlyAdded { .. }, change) => {
                     self.wish(context, Goal::SeatRecoveryKey(user), change)
                 }
                 _ => {}

@@ -39,6 +39,7 @@ mod revoking;
 mod revoking_limits;
 mod rule_versions;
 mod seats;
+mod signing_in;
 mod skipped_keys;
 mod slow_voters;
 mod small_side;

@@ -19,9 +19,10 @@ use super::session::{
     NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_own_copy,
     print_unless_failed, update_federation, vacate, write_private,
 };
+use super::vault;
 use crate::output::{self, Format};
 
-const MAX_SECRET_BYTES: u64 = 64 << 10;
+pub const MAX_SECRET_BYTES: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct Init {
@@ -37,6 +38,12 @@ pub struct Recover {
     service: Service,
     /// The key that `init` showed [default: read from standard input]
     key: Option<String>,
+    /// Take the key from what `recovery-key wrap` printed
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    vault: Option<PathBuf>,
+    /// The vault's secret [default: read from standard input]
+    #[arg(long, value_name = "FILE", requires = "vault", conflicts_with = "key")]
+    secret_file: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -85,6 +92,14 @@ pub enum RecoveryKeyCommand {
         #[command(flatten)]
         key_output: KeyOutput,
     },
+    /// Print the recovery key wrapped under a secret, as a vault for `recover --vault`
+    Wrap {
+        /// The current key [default: read from standard input]
+        key: Option<String>,
+        /// 32 random bytes as 64 hex digits, and never a password [default: read from standard input, after the key]
+        #[arg(long, value_name = "FILE")]
+        secret_file: Option<PathBuf>,
+    },
 }
 
 #[derive(Args)]
@@ -121,7 +136,10 @@ impl Init {
 
 impl Recover {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
-        let key: RecoveryKey = read_secret(self.key, "recovery key")?;
+        let key: RecoveryKey = match &self.vault {
+            Some(vault) => vault::open(vault, self.secret_file.as_deref())?,
+            None => read_secret(self.key, "recovery key")?,
+        };
         let recovered = async {
             if holds_device(home, &arguments).await?
                 && self.service.resume_recovery(home, &arguments, &key).await?
@@ -180,7 +198,12 @@ impl DeviceCommand {
 
 impl RecoveryKeyCommand {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
-        let RecoveryKeyCommand::Replace { key, key_output } = self;
+        let (key, key_output) = match self {
+            RecoveryKeyCommand::Replace { key, key_output } => (key, key_output),
+            RecoveryKeyCommand::Wrap { key, secret_file } => {
+                return vault::wrap(home, arguments, key, secret_file.as_deref()).await;
+            }
+        };
         let current: RecoveryKey = read_secret(key, "recovery key")?;
         let replace = async |session: &Session| {
             // So that a key which another device has replaced is refused at once.

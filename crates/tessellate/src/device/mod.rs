@@ -12,6 +12,7 @@ mod salvage;
 mod session;
 mod transfer;
 mod upgrade;
+mod vault;
 mod versions;
 
 use std::path::PathBuf;
@@ -27,7 +28,7 @@ use crate::output;
 pub enum Command {
     /// Make a user with one device, and print the user's id
     Init(WithSession<account::Init>),
-    /// Make a new device for a user who has lost them all
+    /// Make a new device from the user's recovery key, or from a vault
     Recover(WithSession<account::Recover>),
     /// Print the user's id
     Whoami(SessionArguments),
@@ -37,7 +38,7 @@ pub enum Command {
     Changes(WithSession<changes::List>),
     /// Link, list and revoke the user's devices
     Device(Family<account::DeviceCommand>),
-    /// Replace the user's recovery key
+    /// Replace the user's recovery key, or wrap it under a secret
     RecoveryKey(Family<account::RecoveryKeyCommand>),
     /// Create groups and change their members
     Group(Family<group::Command>),

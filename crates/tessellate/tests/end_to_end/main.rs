@@ -32,6 +32,7 @@ mod presence;
 mod repeated_commands;
 mod rotations;
 mod secrecy;
+mod signing_in;
 mod single_commands;
 mod slow_links;
 mod snapshots;

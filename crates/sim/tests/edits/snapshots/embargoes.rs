@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Code;
-use tessellate_device::membership::{Change, ChangeId, Role};
+use tessellate_device::membership::{Change, ChangeId, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochReply;
@@ -35,6 +35,16 @@ fn ask_to_add(world: &mut World, admin: Dev, group: GroupId, guest: Dev, role: R
 /// The admin is switched off before any snapshot or lift of its has left.
 fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> (Dev, ChangeId) {
     let [guest] = world.add_users();
+    (guest, add_this_one_and_vanish(world, admin, group, guest, role))
+}
+
+fn add_this_one_and_vanish(
+    world: &mut World,
+    admin: Dev,
+    group: GroupId,
+    guest: Dev,
+    role: Role,
+) -> ChangeId {
     world.run_for(ms(1_000));
     world.tamper(move |packet| match request_from(packet, admin) {
         Some(Request::Submit { topic: Topic::Lifts(_) | Topic::Blob(..), .. }) => Fate::Drop,
@@ -45,7 +55,7 @@ fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> 
     assert_eq!(world.outcome(admin, change), None, "the add ends before its user can read");
     world.kill(admin);
     world.stop_tampering();
-    (guest, change)
+    change
 }
 
 /// The admin has deleted something on each, in this order, and has closed them.
@@ -307,6 +317,24 @@ fn a_user_under_an_embargo_saves_its_edits_and_is_told_why_it_cannot_read() {
     assert!(world.device(guest).diagnose().iter().any(|it| it.code == Code::AwaitsMember));
     world.start(ann);
     assert!(!has_read_secret(&mut world, guest, group));
+    world.settle();
+}
+
+#[test]
+fn a_device_that_signs_in_is_under_its_users_embargo_and_gets_nothing_that_was_deleted_before() {
+    let mut world = world(13);
+    let (([ann], group), (guest, key)) = (team(&mut world), world.add_user());
+    type_and_delete(&mut world, ann, group);
+    world.await_accounts(&[guest]);
+    add_this_one_and_vanish(&mut world, ann, group, guest, Role::Viewer);
+    world.destroy(guest);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.open(found, group);
+    world.run_until("it has let itself in", |world| world.is_member(found, group));
+    world.run_for(ms(5_000));
+    assert!(world.device(found).diagnose().iter().any(|it| it.code == Code::AwaitsMember));
+    world.start(ann);
+    assert!(!has_read_secret(&mut world, found, group));
     world.settle();
 }
 
