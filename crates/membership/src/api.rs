@@ -17,6 +17,14 @@ pub struct Settings {
     pub checkpoint_every: u64,
     /// Of the group rules. Only tests change it, to play another release.
     pub newest_rules: u16,
+    /// Only tests clear it, to play release 0.7, which seats the recovery keys of admins alone.
+    pub seats_every_key: bool,
+}
+
+impl Settings {
+    pub(crate) fn seats_key_of(&self, role: Role) -> bool {
+        self.seats_every_key || role >= Role::Admin
+    }
 }
 
 impl Default for Settings {
@@ -25,6 +33,7 @@ impl Default for Settings {
             rotate_after: Some(Duration::from_secs(7 * 24 * 3600)),
             checkpoint_every: 64,
             newest_rules: tessellate_group::RULES_VERSION,
+            seats_every_key: true,
         }
     }
 }

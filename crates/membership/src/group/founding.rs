@@ -60,7 +60,8 @@ impl Group {
                 && bytes < MAX_INTENT_BYTES_PER_EPOCH
             {
                 let add = directory.add(*role, unix_s, context.host.rng());
-                let has_room = has_room_for_key(*role, context.rules_in_use(), 2 * members.len());
+                let has_room = context.settings.seats_key_of(*role)
+                    && has_room_for_key(*role, context.rules_in_use(), 2 * members.len());
                 let add = if has_room { add } else { without_key(add) };
                 bytes += encode(&add).len();
                 offered.insert(lookup.user, add.clone());

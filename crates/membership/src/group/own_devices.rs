@@ -3,19 +3,22 @@
 use tessellate_group::{Action, KeyPackage, PackageKind, Revocation, Roster};
 use tessellate_wire::identity::Credential;
 
+use crate::Settings;
 use crate::account::Account;
 
 /// Brings every revocation that takes a seat away. The others need no intent, since relays check each new seat against
 /// the directory. Seats the user's secrets, and the devices that have used a code whose seat goes or never came.
 pub(super) fn user_chores(
     account: &Account,
+    settings: &Settings,
     roster: &Roster,
     unix_s: u64,
     has_committed: bool,
 ) -> Vec<Action> {
     let (identity, directory) = (account.identity(), &account.directory);
     // Before a handover takes the old key's seat, so that the group is never without one.
-    let mut chores: Vec<_> = unseated_secrets(account, roster, unix_s).map(Action::AddDevice).collect();
+    let mut chores: Vec<_> =
+        unseated_secrets(account, settings, roster, unix_s).map(Action::AddDevice).collect();
     // This device could not commit its own removal, and would only get in the way of the one that revoked it.
     let mut revocations = directory.revocations();
     revocations.retain(|known| !known.disowns(&identity.credential));
@@ -50,6 +53,7 @@ fn unseated_heir(account: &Account, roster: &Roster, handover: &Revocation) -> O
 /// The user's recovery key, and the open link codes that this device has made.
 pub(super) fn unseated_secrets(
     account: &Account,
+    settings: &Settings,
     roster: &Roster,
     unix_s: u64,
 ) -> impl Iterator<Item = KeyPackage> {
@@ -60,7 +64,9 @@ pub(super) fn unseated_secrets(
             && held.credential.certifier() == identity.credential
             && directory.trusts(&held.credential)
     };
-    let has_room = roster.role(identity.user()).is_some_and(|role| roster.has_room_for_key(role, 0));
+    let has_room = roster
+        .role(identity.user())
+        .is_some_and(|role| settings.seats_key_of(role) && roster.has_room_for_key(role, 0));
     let recovery = directory.recovery_package().filter(|_| has_room);
     let secrets = recovery.into_iter().chain(directory.holders().filter(is_open_code).cloned());
     secrets.filter(|package| package.device().is_some_and(|seat| roster.seat(seat).is_none()))

@@ -53,8 +53,9 @@ impl Group {
         if let Some(roster) = self.replica.as_ref().filter(|_| is_due).map(|replica| replica.member.roster())
         {
             // The others would cost a viewer or an editor its allowance.
-            let lacking =
-                roster.users_with_unseated_keys().filter(|(_, role)| is_admin || *role >= Role::Admin);
+            let lacking = roster
+                .users_with_unseated_keys()
+                .filter(|(_, role)| is_admin && context.settings.seats_every_key || *role >= Role::Admin);
             let mut lacking: BTreeMap<UserId, Role> =
                 lacking.filter(|(user, _)| *user != own.user()).collect();
             let busy: Set<UserId> = self.wishes.values().filter_map(|wish| wish.goal.looks_up()).collect();
@@ -74,7 +75,7 @@ impl Group {
             tried.extend(&batch);
             batch.into_iter().for_each(|user| self.wish(context, Goal::SeatRecoveryKey(user), None));
         }
-        if self.summary.has_looked_for_keys == has_more {
+        if context.settings.seats_every_key && self.summary.has_looked_for_keys == has_more {
             self.summary_mut().has_looked_for_keys = !has_more;
         }
     }
@@ -87,17 +88,19 @@ impl Group {
     pub fn has_room_for_own_key(&mut self, context: &Context) -> bool {
         self.info().role.is_some_and(|role| {
             role >= Role::Admin
-                || self
-                    .member(context.host, context.account)
-                    .is_some_and(|it| it.roster().has_room_for_key(role, 0))
+                || context.settings.seats_every_key
+                    && self
+                        .member(context.host, context.account)
+                        .is_some_and(|it| it.roster().has_room_for_key(role, 0))
         })
     }
 
     /// The add of a user who has been looked up. It brings the user's recovery key if the group has room.
-    pub(super) fn with_key_if_room(&self, add: Action, role: Role) -> Action {
+    pub(super) fn with_key_if_room(&self, context: &Context, add: Action, role: Role) -> Action {
         let has_room =
             |replica: &Replica| replica.member.roster().has_room_for_key(role, 2 * self.wishes.len());
-        if self.replica.as_deref().is_none_or(has_room) { add } else { without_key(add) }
+        let is_owed = context.settings.seats_key_of(role) && self.replica.as_deref().is_none_or(has_room);
+        if is_owed { add } else { without_key(add) }
     }
 
     pub fn is_seating_devices(&self) -> bool {

@@ -249,7 +249,7 @@ impl Group {
                 }
                 context.invite(user, directory.revoked_devices(), group, change);
                 let add = directory.add(role, unix_s, context.host.rng());
-                let add = self.with_key_if_room(add, role);
+                let add = self.with_key_if_room(context, add, role);
                 return Ok(Some(self.fit_to_record(context, add, change)));
             }
             Wish { goal: Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user), .. } => {

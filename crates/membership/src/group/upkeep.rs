@@ -112,7 +112,7 @@ impl Group {
         let mut chores = if is_adding_own {
             Vec::new()
         } else {
-            user_chores(context.account, member.roster(), unix_s, has_committed)
+            user_chores(context.account, context.settings, member.roster(), unix_s, has_committed)
         };
         chores.extend(member.missing_links());
         chores.into_iter().for_each(|chore| _ = self.ask_once(context, chore));

@@ -210,7 +210,7 @@ impl Group {
         let (is_adding_own, unix_s) =
             (self.is_adding(context.account.identity().user()), context.host.clock().unix_s);
         let Some(member) = self.member(context.host, context.account) else { return };
-        let secrets = unseated_secrets(context.account, member.roster(), unix_s);
+        let secrets = unseated_secrets(context.account, context.settings, member.roster(), unix_s);
         let secrets: Vec<_> =
             secrets.filter(|secret| !is_adding_own || secret.kind == PackageKind::Code).collect();
         secrets

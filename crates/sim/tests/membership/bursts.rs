@@ -104,7 +104,8 @@ fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
 fn first_removal_bytes_once_filled(seed: u64) -> usize {
     let mut world = World::new(seed);
     let [owner] = world.add_users();
-    let (group, members) = (world.group_of(owner, &[]), world.add_many(300));
+    // Each has a seat for its device, and one for its recovery key, which never rotates.
+    let (group, members) = (world.group_of(owner, &[]), world.add_many(150));
     let commit_bytes = Rc::new(Cell::new(0));
     let latest = commit_bytes.clone();
     world.watch(move |packet| {
@@ -119,7 +120,7 @@ fn first_removal_bytes_once_filled(seed: u64) -> usize {
     assert!((1..20).contains(&(filled - onboarded)), "{} rotations", filled - onboarded);
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
-    world.commit(owner, group, world.removing(members[299]));
+    world.commit(owner, group, world.removing(members[149]));
     commit_bytes.get()
 }
 

@@ -94,6 +94,7 @@ fn a_revoked_device_cannot_revoke_the_one_that_revoked_it() {
 #[test]
 fn the_recovery_key_brings_back_an_admin_with_nobody_online() {
     let mut world = World::new(1);
+    world.device_config.membership.seats_every_key = false;
     let (lost, key) = world.add_user();
     let [bob] = world.add_users();
     let (own, joined) = (world.group_of(lost, &[]), world.group_of(bob, &[lost]));
@@ -106,7 +107,7 @@ fn the_recovery_key_brings_back_an_admin_with_nobody_online() {
     world.await_outcome(found, change).unwrap();
     assert!(!world.is_member(found, joined));
 
-    // Where it is no admin, it waits for a member, and then takes the revocation there too.
+    // Where release 0.7 has left the key without a seat, it waits for a member, and then takes the revocation there too.
     world.start(bob);
     world.await_key(found, joined, "old");
     world.run_for(seconds(5));

@@ -187,6 +187,7 @@ fn a_new_key_whose_replacement_never_happened_is_unconfirmed_and_not_replaced() 
 #[test]
 fn a_recovery_key_is_exhausted_once_only_groups_without_its_seat_are_left() {
     let mut world = World::new(1);
+    world.device_config.membership.seats_every_key = false;
     let ((ann, key), [bob]) = (world.add_user(), world.add_users());
     world.await_accounts(&[ann]);
     let (own, other) = (world.group_of(ann, &[]), world.group_of(bob, &[ann]));

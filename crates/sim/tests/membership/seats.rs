@@ -420,6 +420,7 @@ fn restart_without_tables(world: &mut World, tables: &[u8]) {
 
 /// Bob is away, and is the only member who could seat the device that revokes the stolen one.
 fn revoke_from_outside(world: &mut World) -> (GroupId, [Dev; 2]) {
+    world.device_config.membership.seats_every_key = false;
     let (stolen, key) = world.add_user();
     let [bob] = world.add_users();
     let group = world.group_of(bob, &[stolen]);

@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use rand::SeedableRng;
 use tessellate_device::Code;
 use tessellate_device::membership::{Change, Enrolment, RecoveryKey, Role};
-use tessellate_group::{Action, Intent, KeyPackage};
-use tessellate_sim::{Dev, Fate, Message, World, relay};
-use tessellate_wire::device::{Request, ToRelay};
-use tessellate_wire::{GroupId, Rng, Topic};
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::GroupId;
 
 use crate::recovery_keys::replaced;
 use crate::support::{Membership, seconds};
@@ -114,48 +111,38 @@ fn signing_in_takes_a_majority_and_outlasts_a_checkpoint() {
     world.await_key(found, group, "old");
 }
 
-/// The add of release 0.7 brings no editor's key. It goes out beside a rotation.
-fn add_without_key(world: &mut World, admin: Dev, group: GroupId, editor: Dev) {
-    let [author, added] = [admin, editor].map(|device| world.device(device).membership().identity().clone());
-    let rng = &mut Rng::seed_from_u64(1);
-    let packages = vec![KeyPackage::unpublished(&added, rng)];
-    let add = Action::Add { user: added.user(), role: Role::Editor, packages, revocations: Vec::new() };
-    let mut add = Some(Intent::sign(&author, group, world.epoch(admin, group), add, rng));
-    world.tamper(move |packet| {
-        if let Message::ToRelay(ToRelay::Request(Request::Submit {
-            topic: Topic::Intents(_), records, ..
-        })) = &mut packet.message
-            && let Some(add) = add.take()
-        {
-            *records = records.iter().chain([&add.record()[..]]).collect();
-        }
-        Fate::Deliver
-    });
-    world.commit(admin, group, Change::Rotate);
-    world.run_for(seconds(5));
-    world.stop_tampering();
-    assert_eq!(world.roster(admin, group).len(), 2);
+/// As release 0.7 leaves it. Each device runs this release from its next start.
+fn with_an_unseated_key() -> (World, Dev, GroupId, Dev, RecoveryKey) {
+    let mut world = World::new(1);
+    world.device_config.membership.seats_every_key = false;
+    let ((bob, key), [ann]) = (world.add_user(), world.add_users());
+    let group = world.group_of(ann, &[bob]);
+    world.save(ann, group, "old");
+    world.await_key(bob, group, "old");
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    world.device_config.membership.seats_every_key = true;
+    (world, ann, group, bob, key)
 }
 
 #[test]
-fn an_admin_seats_a_key_that_an_earlier_release_has_left_out() {
-    let (mut world, ann, group, bob, key) = with_a_user();
-    add_without_key(&mut world, ann, group, bob);
-    world.destroy(bob);
-    (0..8).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
-    world.run_for(seconds(5));
-    world.kill(ann);
-    let found = world.add_device(Enrolment::Recover(key));
-    world.act(found, |core| core.with_membership(|it, host| it.sync(host, group)));
-    world.await_key(found, group, "old");
+fn a_key_that_release_0_7_has_left_out_is_seated_once_its_user_or_an_admin_has_upgraded() {
+    for is_admin in [false, true] {
+        let (mut world, ann, group, bob, key) = with_an_unseated_key();
+        let upgraded = if is_admin { ann } else { bob };
+        world.start(upgraded);
+        let before = world.epoch(upgraded, group);
+        world.run_for(seconds(30));
+        world.restart(upgraded);
+        world.run_for(seconds(30));
+        assert_eq!(world.epoch(upgraded, group), before + 1);
+        sign_in_alone(&mut world, group, &key);
+    }
 }
 
 #[test]
 fn a_device_whose_key_has_no_seat_says_that_it_awaits_a_member_and_then_seats_the_key() {
-    let (mut world, ann, group, bob, key) = with_a_user();
-    add_without_key(&mut world, ann, group, bob);
+    let (mut world, ann, group, bob, key) = with_an_unseated_key();
     world.destroy(bob);
-    world.kill(ann);
     let found = world.add_device(Enrolment::Recover(key.clone()));
     world.act(found, |core| core.with_membership(|it, host| it.sync(host, group)));
     world.run_until("it knows why it waits", |world| codes(world, found) == [Code::AwaitsMember]);

@@ -10,9 +10,10 @@ use crate::devices::make_code;
 use crate::invites::{accept, invite};
 use crate::support::{DAY_S, Membership, refused, seconds};
 
-/// Bob is an editor, so his recovery key has no seat.
+/// Bob is an editor, so release 0.7 has given his recovery key no seat.
 fn old_group() -> (World, [Dev; 2], GroupId, RecoveryKey) {
     let mut world = World::new(1);
+    world.device_config.membership.seats_every_key = false;
     let (bob, key) = world.add_user();
     let [ann] = world.add_users();
     let group = world.group_of(ann, &[bob]);

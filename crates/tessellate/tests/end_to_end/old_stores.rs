@@ -63,7 +63,14 @@ fn check_stores(archive: &Path) {
 
     // Bob has not joined yet, so all that he reads comes from the relays' disks.
     assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2" }));
-    assert_eq!(bob.status(group), facts["status"]);
+    // But for the epoch in which he seats his recovery key, if the release that wrote them has not.
+    let mut status = bob.status(group);
+    let [now, then] = [&status, &facts["status"]].map(|status| status["epoch"].as_u64().unwrap());
+    assert!((then..=then + 1).contains(&now), "{status}");
+    for field in ["epoch", "fingerprint"] {
+        status[field] = facts["status"][field].clone();
+    }
+    assert_eq!(status, facts["status"]);
     assert_eq!(fetch(&relays, &bob, group, attachment), noise(ATTACHMENT_BYTES));
 
     alice.ok(&["sync"]);
