@@ -63,10 +63,10 @@ fn check_stores(archive: &Path) {
 
     // Bob has not joined yet, so all that he reads comes from the relays' disks.
     assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2" }));
-    // But for the epoch in which he seats his recovery key, if the release that wrote them has not.
+    // But for the epochs in which he seats the recovery keys that the release which wrote them has not.
     let mut status = bob.status(group);
     let [now, then] = [&status, &facts["status"]].map(|status| status["epoch"].as_u64().unwrap());
-    assert!((then..=then + 1).contains(&now), "{status}");
+    assert!((then..=then + 2).contains(&now), "{status}");
     for field in ["epoch", "fingerprint"] {
         status[field] = facts["status"][field].clone();
     }

@@ -17,17 +17,6 @@ pub fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     new
 }
 
-/// Keeps a member syncing, so that it can let a new device in.
-fn while_online<T: Send>(member: &Home, work: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| {
-        let work = scope.spawn(work);
-        while !work.is_finished() {
-            member.ok(&["sync"]);
-        }
-        work.join().unwrap()
-    })
-}
-
 /// The ids of the user's devices that `device list` shows in this state.
 pub fn devices(home: &Home, state: &str) -> Vec<String> {
     let list = home.ok(&["device", "list"]);
@@ -106,13 +95,9 @@ fn the_recovery_key_brings_back_a_user_who_lost_every_device() {
     let new = Home::empty(relays.path("new"));
     let mistyped = &alice.recovery_key[..alice.recovery_key.len() - 2];
     new.refused(&["recover", "--federation", &relays.federation(), mistyped], "mistyped");
-    // An admin's key lets itself in. In Bob's group the device has to wait for him.
-    assert_eq!(
-        new.unconfirmed(&["recover", "--federation", &relays.federation(), &alice.recovery_key]),
-        alice.user
-    );
+    assert_eq!(new.ok(&["recover", "--federation", &relays.federation(), &alice.recovery_key]), alice.user);
     assert_eq!(new.board(&own), json!({ "a": "1" }));
-    assert_eq!(while_online(&bob, || new.board(&bobs)), json!({ "b": "2" }));
+    assert_eq!(new.board(&bobs), json!({ "b": "2" }));
 
     new.ok(&["device", "revoke", &devices(&new, "other")[0]]);
     alice.refused(&["board", "set", &own, "a", "stolen"], "device");
