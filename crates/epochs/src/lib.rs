@@ -160,6 +160,11 @@ impl Epochs {
         self.inheriting.retain(|_, inheriting| !inheriting.shards.overlaps(shards));
     }
 
+    /// Whether the group's rows are in memory.
+    pub fn is_busy(&self, group: GroupId) -> bool {
+        self.busy.contains_key(&group)
+    }
+
     /// `None` for a group that this node does not know. One small read; caches nothing.
     pub fn standing(&self, host: &mut impl Host, group: GroupId) -> Option<Standing> {
         rows::STANDING.get(host.store(), group, &())

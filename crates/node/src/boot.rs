@@ -14,6 +14,7 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, ensure};
@@ -76,6 +77,7 @@ struct Evidence<'a> {
 /// Opens the store. `on_sync` hears of a sync once it can be proved after a restart.
 pub fn open_store(
     home: &Home,
+    read_delay_ms: Arc<AtomicU64>,
     on_sync: impl Fn(Result<Ticket, Failure>) + Send + Sync + 'static,
 ) -> anyhow::Result<(DiskStore, Boot)> {
     let federation = &home.charter.federation;
@@ -102,6 +104,7 @@ pub fn open_store(
         distrusts_page_cache: has_failed || proof.is_none(),
         cache_bytes: home.config.disk.cache_mib.saturating_mul(1 << 20),
         wanted_free_bytes: home.config.disk.wanted_free_bytes(),
+        read_delay_ms,
         ..Options::default()
     };
     let at_events = prover.clone();

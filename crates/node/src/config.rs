@@ -108,6 +108,9 @@ pub struct Disk {
 #[serde(default, deny_unknown_fields)]
 pub struct DiskFaults {
     pub sync_delay_ms: u64,
+    /// Added whenever a read of the store waits for the disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_delay_ms: Option<u64>,
     /// Acts as if free space had fallen below the reserve.
     pub full: bool,
     /// Added to the machine's date. It may be negative.

@@ -406,6 +406,7 @@ impl Driver {
             stored_bytes: self.core.store_mut().table_bytes(),
             flush_wait: self.core.store_mut().flush_wait(),
             index_runs: self.core.store_mut().index_runs() as u64,
+            reads: self.core.store_mut().read_counts(),
             disk_free_bytes: self.space.free_bytes,
             disk_headroom_bytes: self.space.headroom_bytes,
             disk_total_bytes: self.space.total_bytes,

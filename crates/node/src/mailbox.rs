@@ -94,9 +94,14 @@ impl Mailbox {
     pub fn post(&self, input: Input) {
         let is_urgent = matches!(input, Input::Synced(_) | Input::DevicesRead);
         if self.sender.send(input).is_ok() {
-            self.waker.wake().expect("an open waker can be woken");
+            self.wake();
             // A bell that has been rung and not heard yet needs no second ring.
             is_urgent.then(|| self.bell.try_send(()));
         }
+    }
+
+    /// Has the main thread take a turn. It does not cut short a busy node's rest.
+    pub fn wake(&self) {
+        self.waker.wake().expect("an open waker can be woken");
     }
 }

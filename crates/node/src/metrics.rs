@@ -74,6 +74,8 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("device_sent_bytes_total", "Bytes written to devices.", report.effort.sockets.written_bytes),
         ("device_received_bytes_total", "Bytes read from devices.", report.effort.sockets.read_bytes),
         ("syncs_total", "Syncs of the write-ahead log.", report.effort.syncs),
+        ("blocked_reads_total", "Reads of the store for which the main thread waited.", report.reads.blocked),
+        ("fetches_total", "Times that work waited while other threads read for it.", report.reads.fetches),
         ("turns_total", "Turns of the main thread.", report.turns),
     ];
     let times = [
@@ -81,6 +83,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("wait_seconds", "How long live work has lately waited, from its arrival to its answer.", core.wait),
         ("sync_wait_seconds", "How long a write has now been waiting for the disk.", core.sync_wait),
         ("flush_wait_seconds", "How long the store has now been flushing its tail.", report.flush_wait),
+        ("blocked_seconds_total", "Time that the main thread waited for reads.", report.reads.blocked_for),
         ("busy_seconds_total", "Time that the main thread spent working.", report.busy),
     ];
     states.into_iter().for_each(|(name, help, value)| page.single(name, help, value.into()));

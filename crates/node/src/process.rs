@@ -50,13 +50,15 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let blocklist = Keeper::open(&home.dir, mailbox.clone())?;
 
     let (sync_delay_ms, synced) = (watcher.sync_delay_ms(), mailbox.clone());
-    let (store, boot) = boot::open_store(&home, move |sync| match sync {
+    let (store, boot) = boot::open_store(&home, watcher.read_delay_ms(), move |sync| match sync {
         Ok(ticket) => {
             std::thread::sleep(Duration::from_millis(sync_delay_ms.load(Ordering::Relaxed)));
             synced.post(Input::Synced(ticket));
         }
         Err(failure) => stop_for(&failure),
     })?;
+    let fetched = mailbox.clone();
+    store.wake_after_fetches(move || fetched.wake());
     if !home.is_charter_stored() {
         // The driver tries again.
         _ = home.store_charter();

@@ -9,6 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_relay::Status;
+use tessellate_storage::ReadCounts;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::{NodeId, Release, Shards};
 
@@ -54,6 +55,8 @@ pub struct Report {
     /// How many sorted runs a read of the store may have to look into.
     #[serde(default)]
     pub index_runs: u64,
+    #[serde(default)]
+    pub reads: ReadCounts,
     pub disk_free_bytes: u64,
     /// What can still be used before the node refuses records.
     #[serde(default)]

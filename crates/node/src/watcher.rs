@@ -37,6 +37,7 @@ pub struct Watcher {
     faults_file: Option<Watched>,
     is_told_full: bool,
     sync_delay_ms: Arc<AtomicU64>,
+    read_delay_ms: Arc<AtomicU64>,
     data: PathBuf,
     reserve_bytes: u64,
     wanted_free_bytes: u64,
@@ -71,6 +72,7 @@ impl Watcher {
             faults_file: config.disk.faults_file.as_ref().map(watched),
             is_told_full: false,
             sync_delay_ms: Arc::default(),
+            read_delay_ms: Arc::default(),
             data: home.dir.join(&config.disk.data),
             reserve_bytes: config.disk.reserve_mib.saturating_mul(1 << 20),
             wanted_free_bytes: config.disk.wanted_free_bytes(),
@@ -85,6 +87,11 @@ impl Watcher {
     /// Zero outside drills.
     pub fn sync_delay_ms(&self) -> Arc<AtomicU64> {
         self.sync_delay_ms.clone()
+    }
+
+    /// Likewise.
+    pub fn read_delay_ms(&self) -> Arc<AtomicU64> {
+        self.read_delay_ms.clone()
     }
 
     /// Watches for as long as the process lives.
@@ -125,6 +132,7 @@ impl Watcher {
         {
             let faults: DiskFaults = toml_file::read(&file.path, toml_file::parse).unwrap_or_default();
             self.sync_delay_ms.store(faults.sync_delay_ms, Ordering::Relaxed);
+            self.read_delay_ms.store(faults.read_delay_ms.unwrap_or(0), Ordering::Relaxed);
             CLOCK_AHEAD_S.store(faults.clock_ahead_s, Ordering::Relaxed);
             self.is_told_full = faults.full;
         }

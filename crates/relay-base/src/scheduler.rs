@@ -55,6 +55,8 @@ pub struct Scheduler {
     quantum: usize,
     /// Negative after a step that cost more than was left.
     credits: [isize; CLASSES],
+    /// Those that wait for the disk, and have no credit meanwhile.
+    held: [bool; CLASSES],
     unqueued: usize,
 }
 
@@ -63,7 +65,14 @@ impl Scheduler {
         // Any sum of grants then fits.
         let quantum = quantum.clamp(1, isize::MAX as usize >> 12);
         let credits = WEIGHTS.map(|weight| weight * quantum as isize);
-        Scheduler { usual_quantum: quantum, least_quantum: quantum, quantum, credits, unqueued: 0 }
+        Scheduler {
+            usual_quantum: quantum,
+            least_quantum: quantum,
+            quantum,
+            credits,
+            held: [false; CLASSES],
+            unqueued: 0,
+        }
     }
 
     /// Plays as many rounds as it takes for some waiting class to have credit. None saves up more than one grant.
@@ -91,7 +100,15 @@ impl Scheduler {
     }
 
     pub fn credit(&self, class: Class) -> usize {
-        self.credits[class as usize].max(0) as usize
+        if self.is_held(class) { 0 } else { self.credits[class as usize].max(0) as usize }
+    }
+
+    pub fn is_held(&self, class: Class) -> bool {
+        self.held[class as usize]
+    }
+
+    pub fn set_held(&mut self, class: Class, is_held: bool) {
+        self.held[class as usize] = is_held;
     }
 
     pub fn has_credit(&self, class: Class) -> bool {

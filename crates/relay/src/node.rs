@@ -462,7 +462,8 @@ impl<S: Store> Node<S> {
         let beat = self.beats.deadline(self.work(), self.spacing());
         let now = self.owner.shared.cx.now();
         let has_frames = [&self.live, &self.bulk, &self.put_off].iter().any(|intake| !intake.is_empty());
-        let backlog = (has_frames || !self.questions.is_empty()).then_some(now);
+        let is_held = self.owner.shared.cx.scheduler.is_held(Class::Witnesses);
+        let backlog = (has_frames || !self.questions.is_empty() && !is_held).then_some(now);
         let others = [
             beat,
             backlog,

@@ -6,13 +6,18 @@
 mod bucket;
 mod disk;
 mod engine;
+mod fetch;
 mod memory;
 mod simulated;
 mod store;
 
 pub use bucket::{Bucket, BucketError, Listed};
-pub use disk::{Condition, DiskStore, Event, OpenError, Opened, Options, WriteGauge, WriteLoad};
+pub use disk::{
+    Condition, DiskStore, Event, OpenError, Opened, Options, ReadCounts, WriteGauge, WriteLoad,
+    evict_from_cache,
+};
 pub use engine::{Engine, Failure};
+pub use fetch::{FetchId, Read, Values};
 pub use memory::MemoryStore;
 pub use simulated::{SimDisk, SimStore};
 pub use store::{LogSpan, Store, Ticket};

@@ -7,6 +7,8 @@ use tessellate_wire::ids::SHARDS;
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::{Shard, Topic, TopicKey};
 
+use crate::{FetchId, Read, Values};
+
 /// Names everything written before one call of [`Store::commit`]. Tickets rise.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
@@ -66,4 +68,17 @@ pub trait Store {
 
     /// Starts making the writes so far durable. With none since the last call, returns the same ticket.
     fn commit(&mut self) -> Ticket;
+
+    /// Whether reads of such values have lately waited for the disk so much that it pays to [`Store::fetch`] them.
+    fn is_cold(&self, _values: Values) -> bool {
+        false
+    }
+    /// Starts bringing into memory what these reads need. `None` if it is known to be there.
+    fn fetch(&mut self, _reads: Vec<Read>, _is_urgent: bool) -> Option<FetchId> {
+        None
+    }
+    /// Each fetch ends once, in any order.
+    fn poll_fetched(&mut self) -> Option<FetchId> {
+        None
+    }
 }

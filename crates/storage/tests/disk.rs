@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use tessellate_storage::{Condition, DiskStore, Event, Failure, OpenError, Opened, Options, Store};
+use tessellate_storage::{Condition, DiskStore, Event, Failure, OpenError, Opened, Options, Read, Store};
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, RelayId, Topic};
@@ -67,6 +67,54 @@ fn the_scrub_finds_damage_that_nothing_reads() {
     assert!(matches!(report, Event::Failed(Failure::Damaged(_))), "{report:?}");
     drop(opened);
     assert!(matches!(open(dir.path(), eager()).0.condition, Condition::Damaged(_)));
+}
+
+#[test]
+fn every_fetch_ends_once_and_wakes_the_core() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut opened, reports) = open(dir.path(), eager());
+    fill(&mut opened.store, &reports, 1);
+    let (store, (wake, woken)) = (&mut opened.store, channel());
+    store.wake_after_fetches(move || _ = wake.send(()));
+    assert_eq!(store.fetch(Vec::new(), false), None);
+    let fetch =
+        |nth: usize| store.fetch(vec![Read::Logs(TOPIC); 1 + nth % 40], nth.is_multiple_of(3)).unwrap();
+    let mut running: std::collections::BTreeSet<_> = (0..2000).map(fetch).collect();
+    while !running.is_empty() {
+        woken.recv_timeout(Duration::from_secs(60)).unwrap();
+        std::iter::from_fn(|| store.poll_fetched()).for_each(|id| assert!(running.remove(&id)));
+    }
+}
+
+/// The system's folder for temporary files may be in memory.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_read_that_waits_for_the_disk_is_counted_and_a_fetched_one_does_not_wait() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (mut opened, reports) = open(dir.path(), eager());
+    fill(&mut opened.store, &reports, 1);
+    drop(opened);
+    let options = Options { read_delay_ms: std::sync::Arc::new(20.into()), ..Options::default() };
+    let (mut store, (wake, woken)) = (open(dir.path(), options).0.store, channel());
+    store.wake_after_fetches(move || _ = wake.send(()));
+    while store.scrubs_finished() == 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let blocked_by_a_read = |store: &DiskStore| {
+        let before = store.read_counts().blocked;
+        assert!(store.read(&TOPIC, LOG, 0, usize::MAX).is_some());
+        store.read_counts().blocked - before
+    };
+    let evict = || tessellate_storage::evict_from_cache(&dir.path().join("store/table/heap")).unwrap();
+    evict();
+    assert_eq!(blocked_by_a_read(&store), 1);
+    assert!(store.is_cold(tessellate_storage::Values::Large));
+    evict();
+    store
+        .fetch(vec![Read::Run { topic: TOPIC, log: LOG, position: 0, max_bytes: usize::MAX }], false)
+        .unwrap();
+    woken.recv_timeout(Duration::from_secs(60)).unwrap();
+    assert_eq!(blocked_by_a_read(&store), 0);
 }
 
 /// There are more chunks than are fetched at once, both in the index and in several heap files.

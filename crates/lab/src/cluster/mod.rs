@@ -1,5 +1,6 @@
 //! The nodes on one machine: starts them, plays the timeline's faults on them and reads what they use.
 
+mod evictor;
 mod node;
 mod reading;
 mod throttle;
@@ -63,6 +64,7 @@ pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster
         Layout { limits: workload.limits.clone(), owners, maps_differ, ..layout }.create(dir)?;
     for node in &mut cluster.nodes {
         node.config.tuning = workload.tuning.clone();
+        node.config.disk.cache_mib = workload.cache_mib.unwrap_or(node.config.disk.cache_mib);
         node.config.disk.faults_file = Some(FAULTS_FILE.into());
         node.save()?;
     }

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tessellate_node::cluster::ClusterNode;
 use tessellate_node::config::DiskFaults;
 
+use super::evictor::Evictor;
 use super::throttle::Throttle;
 use crate::process::{Cpu, Process, Usage, pinned};
 use crate::workload::{Fault, FaultKind};
@@ -15,6 +16,7 @@ use crate::workload::{Fault, FaultKind};
 pub const FAULTS_FILE: &str = "disk-faults.toml";
 const LOG_FILE: &str = "node.log";
 const SLOW_SYNC_MS: u64 = 500;
+const SLOW_READ_MS: u64 = 2;
 
 /// Killed when dropped.
 pub struct NodeProcess {
@@ -27,14 +29,16 @@ pub struct NodeProcess {
     /// Of each `slow_node` fault that is on. They multiply.
     shares: Vec<f64>,
     throttle: Option<Throttle>,
+    evictor: Option<Evictor>,
     /// Of the node's earlier processes.
     past_cpu: Cpu,
 }
 
 impl NodeProcess {
     pub fn start(node: ClusterNode, lab: PathBuf, cpus: Option<String>) -> Result<NodeProcess> {
-        let (child, disk, is_paused, shares, throttle, past_cpu) = Default::default();
-        let mut process = NodeProcess { node, lab, cpus, child, disk, is_paused, shares, throttle, past_cpu };
+        let (child, disk, is_paused, shares, throttle, evictor, past_cpu) = Default::default();
+        let mut process =
+            NodeProcess { node, lab, cpus, child, disk, is_paused, shares, throttle, evictor, past_cpu };
         process.write_disk_faults()?;
         process.spawn()?;
         Ok(process)
@@ -68,6 +72,15 @@ impl NodeProcess {
             FaultKind::SlowDisk => {
                 self.disk.sync_delay_ms = if is_on { SLOW_SYNC_MS } else { 0 };
                 self.write_disk_faults()
+            }
+            FaultKind::SlowReads => {
+                self.disk.read_delay_ms = is_on.then_some(SLOW_READ_MS);
+                self.write_disk_faults()
+            }
+            FaultKind::ColdStore => {
+                let table = self.node.data_dir().join("store/table");
+                self.evictor = is_on.then(|| Evictor::start(table)).transpose()?;
+                Ok(())
             }
             FaultKind::FullDisk => {
                 self.disk.full = is_on;

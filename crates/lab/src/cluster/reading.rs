@@ -78,6 +78,8 @@ fn said_since(now: &Report, before: Option<&Report>) -> NodeUsage {
             (Cost::BytesFromDevices, grown(|report| report.effort.sockets.read_bytes)),
             (Cost::TrunkPackets, on_trunks(|trunk| trunk.sent_packets)),
             (Cost::TrunkBytes, on_trunks(|trunk| trunk.sent_bytes)),
+            (Cost::BlockedReads, grown(|report| report.reads.blocked)),
+            (Cost::Fetches, grown(|report| report.reads.fetches)),
             (Cost::Turns, grown(|report| report.turns)),
         ]),
         ..NodeUsage::default()

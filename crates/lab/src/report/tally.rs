@@ -189,6 +189,8 @@ pub enum Cost {
     DiskBytes,
     WakeUps,
     Turns,
+    BlockedReads,
+    Fetches,
 }
 
 impl Tally {

@@ -47,6 +47,8 @@ pub struct Workload {
     pub limits: Limits,
     #[serde(default)]
     pub tuning: Tuning,
+    /// In place of the nodes' default.
+    pub cache_mib: Option<u64>,
     #[serde(default)]
     pub devices: DeviceSettings,
     pub teams: Vec<TeamClass>,

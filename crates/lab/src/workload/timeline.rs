@@ -76,6 +76,9 @@ pub enum FaultKind {
     SlowNode,
     SlowDisk,
     FullDisk,
+    /// The store's table is kept out of the page cache.
+    ColdStore,
+    SlowReads,
 }
 
 /// Something that devices do once.

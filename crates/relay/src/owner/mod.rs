@@ -7,6 +7,7 @@ pub mod bucket;
 mod directories;
 mod durable;
 mod fences;
+mod fetching;
 mod fitness;
 mod groups;
 mod handover;
@@ -33,6 +34,7 @@ use std::time::Duration;
 
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
+use fetching::Fetching;
 use moves::Moves;
 use repair::feed::Feed;
 use repair::filling::Filling;
@@ -76,6 +78,7 @@ use vitals::{Signs, Vitals};
 use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
 use crate::rows::{self, Table};
+use crate::scheduler::Class;
 use crate::timers::LATE;
 use crate::{Boot, PeerStatus, Status};
 
@@ -92,6 +95,7 @@ pub struct Owner<S> {
     pulls: Pulls,
     new_logs: NewLogs,
     waiting: WaitingRoom,
+    fetching: Fetching,
     backfill: Backfill,
     peer_reads: PeerReads,
     witnesses: Unsigned,
@@ -158,6 +162,7 @@ impl<S: Store> Owner<S> {
             follower,
             new_logs: NewLogs::default(),
             waiting: WaitingRoom::default(),
+            fetching: Fetching::default(),
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
@@ -193,6 +198,14 @@ impl<S: Store> Owner<S> {
         }
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
+        let is_peer = shares_shards && !is_sibling;
+        if let Some(message) = if is_peer { self.unless_cold_message(from, message) } else { Some(message) } {
+            self.handle_fetched_message(from, shares_shards, message);
+        }
+    }
+
+    fn handle_fetched_message(&mut self, from: NodeId, shares_shards: bool, message: PeerMessage) {
+        let is_sibling = from.relay == self.shared.cx.id.relay;
         match message {
             PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
@@ -340,6 +353,7 @@ impl<S: Store> Owner<S> {
 
     /// Work that is due in every turn.
     pub fn work(&mut self) {
+        self.resume_fetched();
         if self.shared.epochs.deadline().is_some_and(|due| due <= self.shared.cx.now()) {
             self.run_epochs(|epochs, host| epochs.handle_timeout(host));
         }
@@ -473,17 +487,18 @@ impl<S: Store> Owner<S> {
 
     pub fn sweep(&mut self) {
         self.shared.evict_topics();
+        self.tidy_fetching();
         self.allowances.settle(&mut self.shared);
         self.shared.audiences.sweep(self.shared.cx.now());
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let now = self.shared.cx.now();
+        let (now, scheduler) = (self.shared.cx.now(), &self.shared.cx.scheduler);
         [
             self.shared.epochs.deadline(),
             self.copies.deadline(&self.shared.cx),
-            self.backfill.deadline(now, self.shared.cx.scheduler.quantum()),
-            self.waiting.deadline(now),
+            self.backfill.deadline(now, scheduler.quantum()).filter(|_| !scheduler.is_held(Class::Backfill)),
+            self.waiting.deadline(now).filter(|_| !scheduler.is_held(Class::Readers)),
             self.peer_reads.deadline(now),
             self.pulls.deadline(now).filter(|_| !self.is_disk_stuck()),
             self.shared.sweep.deadline(),

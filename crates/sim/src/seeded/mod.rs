@@ -3,6 +3,7 @@
 mod blocking;
 mod boards;
 mod buckets;
+mod cold_reads;
 mod erasing;
 mod faults;
 mod forgery;
@@ -23,6 +24,7 @@ use rand::seq::IndexedRandom;
 use tessellate_wire::Rng;
 
 use self::buckets::Buckets;
+use self::cold_reads::ColdReads;
 use self::faults::Faults;
 use self::forgery::Forgery;
 use self::mischief::Mischief;
@@ -62,6 +64,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let starving = Starving::begin(seed, &plan, &mut world);
+    let mut cold_reads = ColdReads::begin(seed);
     let narrowing = Narrowing::begin(seed, work.founder, &mut world);
     let mut forgery = Forgery::begin(seed);
     let mut upgrading = Upgrading::begin(seed, &mut world);
@@ -73,6 +76,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         faults.step(&mut world, &mut dice.next("faults"));
         work.step(&mut world, &mut dice.next("work"));
         buckets.step(&mut world);
+        cold_reads.step(&mut world);
         mischief.step(&mut world);
         upgrading.iter_mut().for_each(|upgrading| upgrading.step(&mut world));
         thief.iter_mut().for_each(|thief| thief.step(&mut world));
@@ -85,6 +89,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         world.stop_tampering();
     }
     starving.end(&mut world);
+    cold_reads.end(&mut world);
     mischief.end(&mut world);
     world.settle();
     work.finish(&mut world);

@@ -4,6 +4,7 @@ mod app;
 mod attachments;
 mod brief;
 mod buckets;
+mod cold_reads;
 mod device_disk;
 mod devices;
 mod faults;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_relay::{Boot, BucketJob, Job, Limits};
+use tessellate_storage::{FetchId, Read};
 use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
@@ -114,6 +116,7 @@ enum Step {
     Socket { socket: usize, direction: Direction },
     Log { node: NodeId, life: u64 },
     Flush { node: NodeId, life: u64 },
+    Fetch { node: NodeId, life: u64, id: FetchId, reads: Vec<Read> },
     Job { node: NodeId, life: u64, job: Box<Job> },
     Bucket { node: NodeId, life: u64, job: Box<BucketJob> },
     Map(NodeId),
@@ -334,6 +337,7 @@ impl World {
             | Step::TurnEnds { node, .. }
             | Step::Log { node, .. }
             | Step::Flush { node, .. }
+            | Step::Fetch { node, .. }
             | Step::Bucket { node, .. }
             | Step::Map(node)
             | Step::Job { node, .. } => Place::Node(*node),
@@ -364,6 +368,7 @@ impl World {
             Step::Socket { socket, direction } => self.pump(socket, direction),
             Step::Log { node, life } if life == current => self.step_log(node),
             Step::Flush { node, life } if life == current => self.step_flush(node),
+            Step::Fetch { node, life, id, reads } if life == current => self.end_fetch(node, id, &reads),
             Step::Job { node, life, job } if life == current => {
                 self.machine(node).processor.charge(processor::JOB_NS);
                 self.feed_node(node, |core| core.handle_job_done(job.run()));

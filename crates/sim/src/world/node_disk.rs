@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tessellate_storage::{LogSpan, SimStore, Store, Ticket};
+use tessellate_storage::{FetchId, LogSpan, Read, SimStore, Store, Ticket, Values};
 use tessellate_wire::Topic;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::Record;
@@ -113,5 +113,17 @@ impl Store for WatchedStore {
         let ticket = self.inner.commit();
         self.unsynced.extend(self.uncommitted.drain(..).map(|written| (ticket, written)));
         ticket
+    }
+
+    fn is_cold(&self, values: Values) -> bool {
+        self.inner.is_cold(values)
+    }
+
+    fn fetch(&mut self, reads: Vec<Read>, is_urgent: bool) -> Option<FetchId> {
+        self.inner.fetch(reads, is_urgent)
+    }
+
+    fn poll_fetched(&mut self) -> Option<FetchId> {
+        self.inner.poll_fetched()
     }
 }

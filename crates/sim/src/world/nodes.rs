@@ -30,6 +30,8 @@ pub struct Machine {
     /// The maps that the node has been told of.
     pub charter: Arc<Charter>,
     pub sync_time: Duration,
+    /// Zero while the store fits in memory.
+    pub fetch_time: Duration,
     pub processor: Processor,
     pub door: Door,
     is_log_busy: bool,
@@ -48,6 +50,7 @@ impl Machine {
             unmoved: None,
             proven: 0,
             sync_time: Duration::ZERO,
+            fetch_time: Duration::ZERO,
             processor: Processor::default(),
             door: Door::default(),
             is_log_busy: false,
@@ -121,6 +124,7 @@ impl World {
         let clock = self.clock(node.into());
         let mut core = Box::new(Node::new(config, store, clock));
         self.bucket_settings(node).into_iter().for_each(|settings| core.use_bucket(settings));
+        core.store_mut().inner.set_cold(!self.machine(node).fetch_time.is_zero());
         self.machine(node).core = Some(core);
         self.wake(node.into(), Duration::ZERO);
         self.flush_later(node);
@@ -146,6 +150,7 @@ impl World {
     pub(super) fn carry_out(&mut self, node: NodeId, outputs: Vec<Output>) -> Option<Time> {
         let life = self.machine(node).host.life;
         self.resume_log(node);
+        self.start_fetches(node);
         for output in outputs {
             if self.is_fuse_spent(node.into()) {
                 self.kill(node);

@@ -12,6 +12,7 @@ mod catching_up;
 mod cells;
 mod circles;
 mod claims;
+mod cold_stores;
 mod collapse;
 mod connection;
 mod contested_edits;

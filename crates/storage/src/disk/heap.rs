@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::appender::Appender;
 use super::direct::fetch_into_cache;
+use super::waits::note_large_value;
 use crate::engine::backend::{Failure, Outcome};
 
 const FILE_BYTES: u64 = 64 << 20;
@@ -48,6 +49,7 @@ impl Place {
     }
 
     pub fn read_from(&self, file: &File) -> Outcome<Vec<u8>> {
+        note_large_value();
         let mut value = vec![0; self.length as usize];
         file.read_exact_at(&mut value, self.offset)?;
         if crc32fast::hash(&value) != self.checksum {

@@ -12,21 +12,26 @@ mod heap;
 mod index;
 mod inspection;
 mod read_ahead;
+mod readers;
 mod table;
 mod threads;
 mod upkeep;
+mod waits;
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use self::direct::evict_from_cache;
+pub use self::direct::evict_from_cache;
 use self::files::Files;
 pub use self::gauge::{WriteGauge, WriteLoad};
 use self::table::DiskTable;
 use self::threads::Threads;
+pub use self::waits::ReadCounts;
 use crate::engine::backend::{Backend, Outcome};
 use crate::engine::flush::flush;
 use crate::engine::layout::Checkpoint;
@@ -58,6 +63,8 @@ pub struct Options {
     /// Whether to read the store from the disk itself on opening. After a failed write, the system's page cache
     /// may hold as clean what the disk lacks, and a later sync succeeds without writing it.
     pub distrusts_page_cache: bool,
+    /// For drills: it is added each time that a read waits for the disk, and may be changed at any time.
+    pub read_delay_ms: Arc<AtomicU64>,
 }
 
 pub struct Opened {
@@ -159,6 +166,16 @@ impl DiskStore {
         self.backend.table().index_runs()
     }
 
+    /// `wake` runs on the store's threads when there is something for [`crate::Store::poll_fetched`]. Call this once.
+    pub fn wake_after_fetches(&self, wake: impl Fn() + Send + Sync + 'static) {
+        assert!(self.backend.readers().wake.set(Box::new(wake)).is_ok(), "a store wakes one thread");
+    }
+
+    pub fn read_counts(&self) -> ReadCounts {
+        let (blocked, blocked_for) = self.backend.blocked.get();
+        ReadCounts { blocked, blocked_for, fetches: self.last_fetch.0 }
+    }
+
     pub fn write_gauge(&self) -> WriteGauge {
         self.backend.table().gauge.clone()
     }
@@ -189,6 +206,7 @@ impl Default for Options {
             wanted_free_bytes: 0,
             log_review_interval: Duration::from_secs(60),
             distrusts_page_cache: false,
+            read_delay_ms: Arc::default(),
         }
     }
 }

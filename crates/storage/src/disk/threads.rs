@@ -1,5 +1,6 @@
-//! The threads behind a [`DiskStore`]: one writes the log, one flushes, and one scrubs and reclaims.
+//! The threads behind a [`DiskStore`]: one writes the log, one flushes, one scrubs and reclaims, and some fetch.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -11,15 +12,17 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::files::Files;
+use super::readers::{self, Readers};
 use super::table::DiskTable;
 use super::upkeep::Flushed;
+use super::waits::Waits;
 use super::{DAMAGE_NOTE, DiskStore, Event, Options, SUSPECT_NOTE, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
 use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
 use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
-use crate::{Engine, Ticket};
+use crate::{Engine, FetchId, Read, Ticket, Values};
 
 /// Reading back the spans of so few is cheap.
 const FEW_TOPICS: usize = 256;
@@ -35,6 +38,8 @@ pub struct Threads {
     /// When the active tail was first seen to hold something.
     tail_began: Option<Instant>,
     sealed_at: Instant,
+    /// How many of the core's own reads have waited for the disk, and for how long.
+    pub(super) blocked: Cell<(u64, Duration)>,
     _lock: File,
 }
 
@@ -42,6 +47,8 @@ pub struct Shared {
     pub table: DiskTable,
     pub options: Options,
     pub scrubs_finished: AtomicU64,
+    pub readers: Readers,
+    pub waits: Waits,
     home: PathBuf,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     has_failed: AtomicBool,
@@ -69,6 +76,8 @@ impl Threads {
     ) -> DiskStore {
         let shared = Arc::new(Shared {
             table,
+            readers: Readers::default(),
+            waits: Waits::new(options.read_delay_ms.clone()),
             options,
             scrubs_finished: AtomicU64::new(0),
             home,
@@ -90,6 +99,7 @@ impl Threads {
             shared.spawn("store-log", move |shared| shared.write_log(wal, work, flusher)),
             shared.spawn("store-flush", move |shared| shared.flush_tails(flushes, to_upkeep)),
             shared.spawn("store-upkeep", move |shared| upkeep::run(shared, freed)),
+            shared.spawn("store-read", readers::run),
         ]);
         Engine::new(
             Threads {
@@ -99,6 +109,7 @@ impl Threads {
                 shared,
                 tail_began: None,
                 sealed_at: Instant::now(),
+                blocked: Cell::default(),
                 _lock: lock,
             },
             sealed,
@@ -117,6 +128,10 @@ impl Threads {
         if self.is_flushed() { Duration::ZERO } else { self.sealed_at.elapsed() }
     }
 
+    pub(super) fn readers(&self) -> &Readers {
+        &self.shared.readers
+    }
+
     pub(super) fn scrubs_finished(&self) -> u64 {
         self.shared.scrubs_finished.load(Relaxed)
     }
@@ -130,7 +145,27 @@ impl Backend for Threads {
         &self.shared.table
     }
 
+    fn watch<R>(&self, read: impl FnOnce() -> R) -> R {
+        let (result, waited) = self.shared.waits.watch(read);
+        waited.into_iter().for_each(|waited| self.blocked.update(|(count, time)| (count + 1, time + waited)));
+        result
+    }
+
+    #[inline]
+    fn is_cold(&self, values: Values) -> bool {
+        self.shared.waits.is_cold(values)
+    }
+
+    fn fetch(&mut self, id: FetchId, reads: Vec<Read>, is_urgent: bool) {
+        self.shared.readers.push(id, reads, is_urgent);
+    }
+
+    fn poll_fetched(&mut self) -> Option<FetchId> {
+        self.shared.readers.poll_ended()
+    }
+
     fn submit(&mut self, work: Work) {
+        self.shared.waits.review();
         match &work {
             Work::Commit(_, bytes) => _ = self.shared.unsynced_bytes.fetch_add(bytes.len(), Relaxed),
             Work::Seal(_) => {
@@ -172,13 +207,16 @@ impl Shared {
         run: impl FnOnce(&Shared) -> Outcome<()> + Send + 'static,
     ) -> JoinHandle<()> {
         let shared = self.clone();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-            let outcome = catch_unwind(AssertUnwindSafe(|| run(&shared)));
-            if let Err(failure) = outcome.unwrap_or_else(|_| Err(Failure::Io(format!("{name} panicked")))) {
-                shared.fail(failure);
-            }
-        });
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || shared.report(name, run));
         thread.expect("the store needs its threads")
+    }
+
+    /// Stops the store if the work fails or panics.
+    pub fn report(&self, name: &str, work: impl FnOnce(&Shared) -> Outcome<()>) {
+        let outcome = catch_unwind(AssertUnwindSafe(|| work(self)));
+        if let Err(failure) = outcome.unwrap_or_else(|_| Err(Failure::Io(format!("{name} panicked")))) {
+            self.fail(failure);
+        }
     }
 
     fn fail(&self, failure: Failure) {
@@ -280,6 +318,12 @@ impl Shared {
             }
         }
         Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.shared.readers.close();
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::tail::Tail;
-use crate::Ticket;
+use crate::{FetchId, Read, Ticket, Values};
 
 /// Why a store stopped. It acknowledges nothing afterwards.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -63,6 +63,14 @@ pub trait Backend {
     type Table: Table;
 
     fn table(&self) -> &Self::Table;
+    /// Makes a read of the core's own.
+    fn watch<R>(&self, read: impl FnOnce() -> R) -> R {
+        read()
+    }
+    fn is_cold(&self, values: Values) -> bool;
+    /// There is at least one read.
+    fn fetch(&mut self, id: FetchId, reads: Vec<Read>, is_urgent: bool);
+    fn poll_fetched(&mut self) -> Option<FetchId>;
     fn submit(&mut self, work: Work);
     /// Whether the tail that was sealed last is in the table.
     fn is_flushed(&self) -> bool;

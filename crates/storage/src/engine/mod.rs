@@ -7,7 +7,7 @@ pub mod backend;
 pub mod flush;
 pub mod layout;
 mod log_ends;
-mod read;
+pub mod read;
 pub mod tail;
 mod topic_tail;
 pub mod wal;
@@ -23,7 +23,7 @@ pub use self::backend::Failure;
 use self::backend::{Backend, Outcome, Work};
 use self::read::View;
 use self::tail::{Change, Tail};
-use crate::{LogSpan, Store, Ticket};
+use crate::{FetchId, LogSpan, Read, Store, Ticket, Values};
 
 /// A [`Store`] over a backend. See [`crate::DiskStore`] and [`crate::SimStore`].
 pub struct Engine<B> {
@@ -31,12 +31,13 @@ pub struct Engine<B> {
     pub(crate) active: Tail,
     sealed: Option<Arc<Tail>>,
     ticket: Ticket,
+    pub(crate) last_fetch: FetchId,
 }
 
 impl<B: Backend> Engine<B> {
     /// The backend must already be flushing `sealed`.
     pub(crate) fn new(backend: B, sealed: Option<Arc<Tail>>, active: Tail) -> Engine<B> {
-        Engine { backend, active, sealed, ticket: Ticket::default() }
+        Engine { backend, active, sealed, ticket: Ticket::default(), last_fetch: FetchId::default() }
     }
 
     /// Roughly what the table has yet to take of what has been written.
@@ -45,8 +46,11 @@ impl<B: Backend> Engine<B> {
     }
 
     fn view<R>(&self, read: impl FnOnce(View<B::Table>) -> Outcome<R>) -> R {
-        let view = View { table: self.backend.table(), sealed: self.sealed.as_deref(), active: &self.active };
-        read(view).unwrap_or_else(|failure| self.backend.stop(failure))
+        self.backend.watch(|| read(self.whole())).unwrap_or_else(|failure| self.backend.stop(failure))
+    }
+
+    fn whole(&self) -> View<'_, B::Table> {
+        View { table: self.backend.table(), sealed: self.sealed.as_deref(), active: &self.active }
     }
 
     fn seal_if_due(&mut self) {
@@ -115,5 +119,23 @@ impl<B: Backend> Store for Engine<B> {
         }
         self.seal_if_due();
         self.ticket
+    }
+
+    #[inline]
+    fn is_cold(&self, values: Values) -> bool {
+        self.backend.is_cold(values)
+    }
+
+    fn fetch(&mut self, mut reads: Vec<Read>, is_urgent: bool) -> Option<FetchId> {
+        reads.retain(|read| !self.whole().is_in_tails(read));
+        (!reads.is_empty()).then(|| {
+            self.last_fetch.0 += 1;
+            self.backend.fetch(self.last_fetch, reads, is_urgent);
+            self.last_fetch
+        })
+    }
+
+    fn poll_fetched(&mut self) -> Option<FetchId> {
+        self.backend.poll_fetched()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
-use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::log::{Head, LogId, Records, Run, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Topic, codec};
 
@@ -14,7 +14,7 @@ use super::backend::{Outcome, Table};
 use super::layout::{self, Chunk, ROW, SPANS};
 use super::tail::Tail;
 use super::topic_tail::TopicTail;
-use crate::LogSpan;
+use crate::{LogSpan, Read};
 
 pub struct View<'a, T> {
     pub table: &'a T,
@@ -91,6 +91,40 @@ impl<'a, T: Table> View<'a, T> {
         }
         appends.all(|append| page.take(&append));
         Ok(page.into_run(log))
+    }
+
+    /// Makes the read, so that it is in the caches.
+    pub fn warm(&self, read: &Read) -> Outcome<()> {
+        match read {
+            Read::Row(key) => self.get(key).map(drop),
+            Read::Rows { keys, limit } => self.scan(&keys.start..&keys.end, *limit).map(drop),
+            Read::Logs(topic) => self.logs(topic).map(drop),
+            &Read::Run { ref topic, log, position, max_bytes } => {
+                self.read(topic, log, position, max_bytes).map(drop)
+            }
+            &Read::Records { ref topic, ref cursor, mut max_bytes } => {
+                for span in self.logs(topic)? {
+                    let position = head_of(cursor, span.log).position.max(span.base.position);
+                    if position < span.head.position && max_bytes > 0 {
+                        let run = self.read(topic, span.log, position, max_bytes)?;
+                        max_bytes = max_bytes.saturating_sub(run.map_or(0, |run| run.records.0.len()));
+                    }
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Whether the read needs nothing of the table.
+    pub fn is_in_tails(&self, read: &Read) -> bool {
+        match *read {
+            Read::Row(ref key) => self.tails().any(|tail| tail.rows.contains_key(&key[..])),
+            Read::Run { ref topic, log, position, .. } => self.changes(topic).any(|(tail, changes)| {
+                let first = changes.log(log).and_then(|log| log.pieces_after(position).first());
+                first.is_some_and(|piece| tail.chunk(piece).after.position <= position)
+            }),
+            Read::Rows { .. } | Read::Logs(_) | Read::Records { .. } => false,
+        }
     }
 
     /// Oldest first.

@@ -309,7 +309,7 @@ fn counting_step(group: &GroupState) -> u64 {
 }
 
 /// No topic's key has this length.
-fn oversized_edits_key(board: BoardId) -> Vec<u8> {
+pub fn oversized_edits_key(board: BoardId) -> Vec<u8> {
     board_key(board, b"edits")
 }
 

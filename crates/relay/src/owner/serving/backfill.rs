@@ -3,7 +3,7 @@
 //! Pages share the ordered link to a gateway with live records. So only a few may be on their way, and the
 //! gateway says when it has passed them on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
@@ -37,6 +37,8 @@ const CROWD: usize = 64;
 pub struct Backfill {
     gaps: Fetches,
     urgent: Fetches,
+    /// Of those two, the ones that have waited for the disk. They go first.
+    at_hand: VecDeque<Due>,
     gateways: BTreeMap<LinkNumber, Gateway>,
     /// Fetches whose records have yet to come from the bucket, by topic and session, with how long each may wait.
     cold: BTreeMap<(Topic, u64), (Caller, Fetch, Time)>,
@@ -49,6 +51,7 @@ pub struct Backfill {
 #[derive(Default)]
 struct Gateway {
     fetches: Fetches,
+    at_hand: VecDeque<Due>,
     /// Sent and not yet passed on, counted once for each reader.
     owed_bytes: usize,
 }
@@ -60,12 +63,19 @@ pub struct Due {
     /// The gateway in whose queue the page is to wait, if any.
     link: Option<LinkNumber>,
     is_overdrawn: bool,
+    pub has_waited_for_disk: bool,
+}
+
+impl Gateway {
+    fn has_work(&self) -> bool {
+        self.fetches.sessions() > 0 || !self.at_hand.is_empty()
+    }
 }
 
 impl Backfill {
     pub fn deadline(&self, now: Time, turn_bytes: usize) -> Option<Time> {
         let wait = self.budget.wait(now, BURST);
-        if self.gaps.sessions() > 0 {
+        if self.gaps.sessions() > 0 || !self.at_hand.is_empty() {
             return Some(now + wait.min(self.reserve.wait(now, BURST)));
         }
         (self.urgent.sessions() > 0 || self.next_gateway(turn_bytes).is_some()).then(|| now + wait)
@@ -87,8 +97,7 @@ impl Backfill {
 
     fn next_gateway(&self, turn_bytes: usize) -> Option<LinkNumber> {
         let window = turn_bytes.saturating_mul(WINDOW_TURNS);
-        let ready =
-            self.gateways.iter().filter(|(_, to)| to.fetches.sessions() > 0 && to.owed_bytes < window);
+        let ready = self.gateways.iter().filter(|(_, to)| to.has_work() && to.owed_bytes < window);
         ready.map(|(link, _)| *link).min_by_key(|link| (Some(*link) <= self.last_served, *link))
     }
 
@@ -133,6 +142,15 @@ impl Backfill {
         Ok(())
     }
 
+    /// Many come from the disk at once, so each takes a turn again.
+    pub fn put_back(&mut self, due: Due) {
+        let queue = match due.link {
+            Some(link) => &mut self.gateways.entry(link).or_default().at_hand,
+            None => &mut self.at_hand,
+        };
+        queue.push_back(Due { has_waited_for_disk: true, ..due });
+    }
+
     pub fn resume(&mut self, shared: &mut Shared<impl Store>, topic: Topic) {
         let waiting: Vec<_> = self.cold.extract_if((topic, 0)..=(topic, u64::MAX), |_, _| true).collect();
         for (_, (caller, Fetch { cursor, max_bytes, .. }, _)) in waiting {
@@ -153,7 +171,7 @@ impl Backfill {
     /// Forgets the gateways that have gone or are owed nothing.
     pub fn tidy(&mut self, shared: &mut Shared<impl Store>) {
         self.gateways.retain(|link, gateway| {
-            shared.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
+            shared.audiences.links.is_open(*link) && (gateway.has_work() || gateway.owed_bytes > 0)
         });
     }
 
@@ -167,30 +185,33 @@ impl Backfill {
         }
         let link = self.next_gateway(cx.scheduler.quantum()).filter(|_| has_room);
         self.last_served = link.or(self.last_served);
-        let far = link.and_then(|link| self.gateways.get_mut(&link)?.fetches.pop());
-        let urgent = has_room.then(|| self.urgent.pop()).flatten();
-        let due =
-            [(link, far), (None, self.gaps.pop()), (None, urgent)].into_iter().filter_map(|(link, next)| {
-                next.map(|(fetch, callers)| Due { fetch, callers, link, is_overdrawn: !has_room })
+        let next = |link, at_hand: Option<Due>, fetches: &mut Fetches| {
+            let due = at_hand.or_else(|| {
+                let (fetch, callers) = fetches.pop()?;
+                Some(Due { fetch, callers, link, is_overdrawn: false, has_waited_for_disk: false })
             });
+            due.map(|due| Due { is_overdrawn: !has_room, ..due })
+        };
+        let gateway = link.and_then(|link| self.gateways.get_mut(&link));
+        let far = gateway.and_then(|to| next(link, to.at_hand.pop_front(), &mut to.fetches));
+        let urgent = has_room.then(|| next(None, None, &mut self.urgent)).flatten();
+        let due = [far, next(None, self.at_hand.pop_front(), &mut self.gaps), urgent].into_iter().flatten();
         Some(due.collect::<Vec<_>>()).filter(|round| !round.is_empty() || link.is_some())
     }
 
     /// Sends the page to the callers that are left, which must be allowed to read it.
     pub fn serve(&mut self, shared: &mut Shared<impl Store>, due: Due) {
-        let Due { fetch: Fetch { topic, cursor, max_bytes }, callers, link, is_overdrawn } = due;
+        let Due { fetch: fetch @ Fetch { topic, .. }, callers, link, is_overdrawn, .. } = due;
         let (mut work, mut sent) = (LOOKUP_BYTES, 0);
         if !callers.is_empty() {
             let logs = shared.peek(&topic, |state, _| state.logs.clone());
-            let page = shared.read_or_download(topic, Reader::Device, |source| match topic {
-                Topic::Blob(..) => read_chunks(source, &topic, &logs, &cursor, max_bytes),
-                _ => read_page(source, &topic, &logs, &cursor, max_bytes),
-            });
+            let page = shared.read_or_download(topic, Reader::Device, |source| fetch.read(source, &logs));
             let Some(page) = page else {
                 for caller in callers {
-                    let fetch = Fetch { topic, cursor: cursor.clone(), max_bytes };
-                    self.cold
-                        .insert((topic, caller.session), (caller, fetch, shared.cx.now() + READER_WAITS));
+                    self.cold.insert(
+                        (topic, caller.session),
+                        (caller, fetch.clone(), shared.cx.now() + READER_WAITS),
+                    );
                 }
                 return shared.cx.scheduler.charge(Class::Backfill, work);
             };
@@ -215,6 +236,13 @@ impl Backfill {
         if is_overdrawn {
             self.reserve.spend(cx.now(), bytes, cx.limits.backfill_bytes_per_s / RESERVED_ONE_IN);
         }
+    }
+}
+
+impl Fetch {
+    pub fn read(&self, source: &impl ReadLogs, logs: &[LogSpan]) -> Page {
+        let read = if matches!(self.topic, Topic::Blob(..)) { read_chunks } else { read_page };
+        read(source, &self.topic, logs, &self.cursor, self.max_bytes)
     }
 }
 

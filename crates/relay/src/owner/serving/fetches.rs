@@ -12,7 +12,7 @@ const MAX_PER_SESSION: usize = 256;
 /// Readers that one read serves, and how many are looked at to find them.
 const MAX_SHARERS: usize = 64;
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Fetch {
     pub topic: Topic,
     pub cursor: Heads,

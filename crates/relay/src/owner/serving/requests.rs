@@ -46,6 +46,7 @@ impl<S: Store> Owner<S> {
     fn handle_up(&mut self, link: LinkNumber, message: Up) {
         match message {
             Up::Closed { session } => {
+                self.end_fetching_for(link.session(session));
                 self.shared.audiences.forget(link.session(session));
                 self.shared.note_last_sent();
                 self.waiting.remove(link.session(session));
@@ -68,6 +69,12 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn serve(&mut self, caller: Caller, request: Request) {
+        if let Some(request) = self.unless_cold_request(caller, request) {
+            self.serve_fetched(caller, request);
+        }
+    }
+
+    pub(in crate::owner) fn serve_fetched(&mut self, caller: Caller, request: Request) {
         let (topic, operation) = (request.topic(), request.operation());
         if let Err(refusal) = self.handle_request(caller, request) {
             if operation == Operation::Submit
@@ -461,7 +468,8 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn serve_fetches(&mut self) {
         while let Some(round) = self.backfill.next_round(&self.shared.cx) {
-            for mut due in round {
+            for due in round {
+                let Some(mut due) = self.unless_cold_page(due) else { continue };
                 // A device may have been removed while it waited.
                 let topic = due.fetch.topic;
                 due.callers.retain(|caller| {

@@ -181,7 +181,7 @@ impl<S: Store> Owner<S> {
 }
 
 /// They need no subscription, so they overtake what waits.
-fn is_edit(request: &Request) -> bool {
+pub fn is_edit(request: &Request) -> bool {
     matches!(request, Request::Submit { .. } | Request::Recall { .. } | Request::Notice { .. })
         && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
 }

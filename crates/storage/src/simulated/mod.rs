@@ -1,5 +1,7 @@
 //! The engine over a disk in memory, whose every step is taken by the caller.
 
+mod cache;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -10,12 +12,14 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::Rng;
 
+use self::cache::CachedTable;
 use crate::engine::backend::{Backend, Failure, LogFiles, Outcome, Sink, Table, Work};
 use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
+use crate::engine::read::View;
 use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
-use crate::{Engine, Ticket};
+use crate::{Engine, FetchId, Read, Ticket, Values};
 
 pub type SimStore = Engine<Stepped>;
 
@@ -28,7 +32,9 @@ pub struct SimDisk {
 
 pub struct Stepped {
     wal: Wal<SimFiles>,
-    table: SimTable,
+    table: CachedTable,
+    fetches: VecDeque<(FetchId, Vec<Read>)>,
+    fetched: VecDeque<FetchId>,
     tail_bytes: usize,
     work: VecDeque<Work>,
     /// Written and not yet synced.
@@ -93,11 +99,13 @@ impl SimStore {
         let Recovered { wal, sealed, active } = Wal::recover(disk.files, Checkpoint::load(&disk.table)?)?;
         let to_flush = sealed.map(|(tail, checkpoint)| (Arc::new(tail), checkpoint));
         let sealed = to_flush.as_ref().map(|(tail, _)| tail.clone());
-        let (table, work, is_flushing) = (disk.table, VecDeque::new(), sealed.is_some());
+        let (table, work, is_flushing) = (CachedTable::new(disk.table), VecDeque::new(), sealed.is_some());
         Ok(Engine::new(
             Stepped {
                 wal,
                 table,
+                fetches: VecDeque::new(),
+                fetched: VecDeque::new(),
                 tail_bytes,
                 work,
                 written: None,
@@ -112,7 +120,7 @@ impl SimStore {
 
     /// The disk as a killed process would leave it.
     pub fn disk(&self) -> SimDisk {
-        SimDisk { files: self.backend.wal.files.clone(), table: self.backend.table.clone() }
+        SimDisk { files: self.backend.wal.files.clone(), table: self.backend.table.table.clone() }
     }
 
     /// The number of frames written, across restarts.
@@ -145,10 +153,33 @@ impl SimStore {
         None
     }
 
+    /// Empties the cache, after which the store is cold, or else lets the whole table fit in it.
+    pub fn set_cold(&mut self, is_cold: bool) {
+        self.backend.table.cached = is_cold.then(Default::default);
+    }
+
+    /// The keys for which the core's own reads would have waited for a disk, since the last call.
+    pub fn take_misses(&mut self) -> Vec<Vec<u8>> {
+        self.backend.table.misses.take()
+    }
+
+    /// One that the core has started. Hand it back to [`SimStore::end_fetch`].
+    pub fn poll_fetch(&mut self) -> Option<(FetchId, Vec<Read>)> {
+        self.backend.fetches.pop_front()
+    }
+
+    pub fn end_fetch(&mut self, id: FetchId, reads: &[Read]) {
+        let table = &self.backend.table;
+        let (view, misses) = (View { table, sealed: None, active: &Tail::default() }, table.misses.take());
+        reads.iter().try_for_each(|read| view.warm(read)).expect("memory does not fail");
+        table.misses.replace(misses);
+        self.backend.fetched.push_back(id);
+    }
+
     /// Flushes the sealed tail, if one is ready.
     pub fn step_flush(&mut self) {
         if let Some((tail, checkpoint)) = self.backend.to_flush.take() {
-            flush(&self.backend.table, &tail, checkpoint, &mut self.backend.recent)
+            flush(&self.backend.table.table, &tail, checkpoint, &mut self.backend.recent)
                 .expect("memory does not fail");
             self.backend.is_flushing = false;
         }
@@ -156,10 +187,22 @@ impl SimStore {
 }
 
 impl Backend for Stepped {
-    type Table = SimTable;
+    type Table = CachedTable;
 
-    fn table(&self) -> &SimTable {
+    fn table(&self) -> &CachedTable {
         &self.table
+    }
+
+    fn is_cold(&self, _: Values) -> bool {
+        self.table.cached.is_some()
+    }
+
+    fn fetch(&mut self, id: FetchId, reads: Vec<Read>, _is_urgent: bool) {
+        self.fetches.push_back((id, reads));
+    }
+
+    fn poll_fetched(&mut self) -> Option<FetchId> {
+        self.fetched.pop_front()
     }
 
     fn submit(&mut self, work: Work) {

@@ -1,0 +1,220 @@
+//! What each kind of work is expected to read. One that is missing here only waits on the main thread, which the
+//! simulator's `cold_stores` scripts notice.
+
+use std::cell::RefCell;
+
+use tessellate_storage::{Read, Store, Values};
+use tessellate_wire::device::Request;
+use tessellate_wire::link::Pace;
+use tessellate_wire::log::{Heads, LogId, Run};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{DeviceId, GroupId, Topic, TopicKey, encode};
+
+use crate::epochs::Caller;
+use crate::owner::Shared;
+use crate::owner::bucket::ReadLogs;
+use crate::owner::retention::usage::oversized_edits_key;
+use crate::owner::serving::backfill::Due;
+use crate::rows::Table;
+
+/// Of a list that a request names. A longer one is refused.
+const MAX_TOPICS: usize = 1024;
+/// Of what anyone may have grown, so that asking again and again keeps no thread busy.
+const MAX_ROWS: usize = 32;
+const DIRECTORY_BYTES: usize = 64 << 10;
+
+struct Guess<'a, S> {
+    shared: &'a Shared<S>,
+    reads: Vec<Read>,
+}
+
+/// Notes the reads of a page instead of making them.
+#[derive(Default)]
+struct Rehearsal(RefCell<Vec<Read>>);
+
+impl<S: Store> Shared<S> {
+    pub(super) fn reads_for_request(&self, caller: Caller, request: &Request) -> Vec<Read> {
+        let mut guess = Guess { shared: self, reads: Vec::new() };
+        for topic in request.topics().take(MAX_TOPICS).filter(|topic| self.cx.owns(topic.shard())) {
+            match request {
+                Request::Unsubscribe { .. } => continue,
+                Request::Submit { .. } | Request::Recall { .. } | Request::Notice { .. } => {
+                    guess.append(topic)
+                }
+                Request::Subscribe { .. } => guess.subscription(topic),
+                Request::Resubscribe { .. } => guess.resubscription(topic),
+                Request::AskWitnesses { is_routine, .. } => guess.witness(topic, *is_routine),
+                Request::AskNews { .. } => guess.news(topic),
+                Request::Lookup { .. } => guess.directory(topic),
+                Request::Epoch { group, .. } => guess.epochs(*group),
+                _ => guess.topic(topic),
+            }
+            guess.seat(topic, caller.device);
+        }
+        guess.reads
+    }
+
+    pub(super) fn reads_for_message(&self, message: &PeerMessage) -> Vec<Read> {
+        let mut guess = Guess { shared: self, reads: Vec::new() };
+        match message {
+            PeerMessage::Batch(instalment) => {
+                instalment.entries.iter().for_each(|entry| guess.append(entry.topic))
+            }
+            PeerMessage::AskWitness { topic, asker, .. } => guess.witness(*topic, asker.pace == Pace::Lazy),
+            PeerMessage::AskNews { groups, .. } => {
+                groups.iter().take(MAX_TOPICS).for_each(|known| guess.news(Topic::Group(known.group)))
+            }
+            PeerMessage::AskListing(question) => guess.directory(Topic::Keys(question.user)),
+            _ => {}
+        }
+        guess.reads
+    }
+
+    pub(super) fn reads_for_page(&self, due: &Due) -> Vec<Read> {
+        let rehearsal = Rehearsal::default();
+        if self.store.is_cold(Values::Large)
+            && !due.has_waited_for_disk
+            && let Some(state) = self.logs.get(&due.fetch.topic)
+        {
+            due.fetch.read(&rehearsal, &state.logs);
+        }
+        rehearsal.0.into_inner()
+    }
+}
+
+impl<S: Store> Guess<'_, S> {
+    /// What loading it and its group takes.
+    fn topic(&mut self, topic: Topic) {
+        let first_board = topic.group().map(Topic::of_group).filter(|first| *first != topic);
+        for topic in first_board.into_iter().chain([topic]) {
+            if self.is_cold() && self.shared.logs.get(&topic).is_none() {
+                self.reads.push(Read::Logs(topic));
+                topic.group().into_iter().for_each(|group| self.row(Table::Standing, &group.0));
+                match topic {
+                    Topic::Blob(..) => self.row(Table::Released, &topic.key()),
+                    Topic::Board(board) if !board.is_first() => self.row(Table::Authors, &board.to_bytes()),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn seat(&mut self, topic: Topic, device: DeviceId) {
+        let Some(group) = topic.group().filter(|_| self.is_cold()) else { return };
+        let state = self.shared.logs.get(&Topic::of_group(group));
+        if state.is_none_or(|state| state.group.access.binary_search_by(|(id, _)| id.cmp(&device)).is_err()) {
+            self.row(Table::Seats, &[&group.0[..], &encode(&device)].concat());
+        }
+    }
+
+    fn append(&mut self, topic: Topic) {
+        if let Topic::Intents(group) = topic {
+            self.epochs(group);
+        }
+        // One that has taken a record since it was loaded reads little, and that has just been written.
+        if !self.is_cold() || self.shared.logs.get(&topic).is_some_and(|state| state.noted_era > 0) {
+            return;
+        }
+        self.topic(topic);
+        self.snapshots(topic);
+        let Some(group) = topic.group() else { return };
+        self.row(Table::Usage, &topic.key());
+        if let Topic::Board(board) = topic {
+            self.row(Table::Boards, &topic.key());
+            if !board.is_first() {
+                self.row(Table::Boards, &group.0);
+            }
+        }
+    }
+
+    fn subscription(&mut self, topic: Topic) {
+        self.topic(topic);
+        self.snapshots(topic);
+        let Some(group) = topic.group() else { return };
+        [Table::Attention, Table::Embargoes].into_iter().for_each(|table| self.row(table, &group.0));
+        match topic {
+            Topic::Board(_) => self.row(Table::Joins, &group.0),
+            _ => self.rows(Table::Proposed, group),
+        }
+    }
+
+    /// Most subscriptions that are taken over find nothing to tell.
+    fn resubscription(&mut self, topic: Topic) {
+        match topic {
+            Topic::Board(board) if board.is_first() => {
+                self.topic(topic);
+                self.row(Table::Attention, &board.group.0);
+                self.row(Table::Proposed, &board.to_bytes());
+            }
+            _ => self.subscription(topic),
+        }
+    }
+
+    /// What tells whether a snapshot is due.
+    fn snapshots(&mut self, topic: Topic) {
+        topic.group().into_iter().for_each(|group| self.row(Table::Usage, &group.0));
+        if let Topic::Board(board) = topic {
+            self.row(Table::Snapshots, &board.to_bytes());
+            self.row(Table::Retained, &topic.key());
+            self.row(Table::Usage, &oversized_edits_key(board));
+        }
+    }
+
+    fn witness(&mut self, topic: Topic, is_routine: bool) {
+        self.topic(topic);
+        if let Topic::Board(board) = topic
+            && !is_routine
+            && self.shared.logs.get(&topic).is_none_or(|state| state.confirmed_snapshots.is_none())
+        {
+            self.row(Table::Snapshots, &board.to_bytes());
+        }
+    }
+
+    fn news(&mut self, topic: Topic) {
+        let Some(group) = topic.group() else { return };
+        self.topic(Topic::of_group(group));
+        self.rows(Table::Edited, group);
+        self.row(Table::Boards, &Topic::of_group(group).key());
+    }
+
+    fn directory(&mut self, topic: Topic) {
+        if self.shared.store.is_cold(Values::Large) {
+            self.reads.push(Read::Records { topic, cursor: Heads::new(), max_bytes: DIRECTORY_BYTES });
+        }
+    }
+
+    /// An intent reaches every relay well before the votes on it do.
+    fn epochs(&mut self, group: GroupId) {
+        if self.shared.store.is_cold(Values::Large) && !self.shared.epochs.is_busy(group) {
+            self.topic(Topic::of_group(group));
+            use Table::*;
+            let tables = [Acceptors, Assents, Attention, Rosters, Observers, Horizons, Scarce];
+            self.reads.extend(tables.map(|table| Read::Row(table.key(&group.0))));
+        }
+    }
+
+    fn row(&mut self, table: Table, id: &[u8]) {
+        if self.is_cold() {
+            self.reads.push(Read::Row(table.key(id)));
+        }
+    }
+
+    fn rows(&mut self, table: Table, group: GroupId) {
+        if self.is_cold() {
+            let first = table.key(&group.0);
+            let end = [&first[..], &[u8::MAX; TopicKey::MAX_BYTES]].concat();
+            self.reads.push(Read::Rows { keys: first..end, limit: MAX_ROWS });
+        }
+    }
+
+    fn is_cold(&self) -> bool {
+        self.shared.store.is_cold(Values::Small)
+    }
+}
+
+impl ReadLogs for Rehearsal {
+    fn read_log(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {
+        self.0.borrow_mut().push(Read::Run { topic: *topic, log, position, max_bytes });
+        None
+    }
+}

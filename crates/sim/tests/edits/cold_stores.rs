@@ -1,0 +1,142 @@
+//! Nodes whose stores are far larger than their memory, so that work waits while other threads read for it.
+
+use std::time::Duration;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
+use tessellate_wire::{GroupId, NodeId, RelayId};
+
+use crate::snapshots::{await_trim, write};
+use crate::{await_key, team};
+
+const HOME: NodeId = NodeId { relay: RelayId::ALL[0], number: 0 };
+/// Long enough for anything to happen meanwhile.
+const SLOW: Duration = Duration::from_secs(4);
+
+/// Has the nodes flush all that they hold of the devices' groups, and forget it.
+fn go_cold(world: &mut World, fetch_time: Duration) {
+    let [filler] = world.add_users();
+    let group = world.group_of(filler, &[]);
+    for nth in 0..8 {
+        world.set(filler, group, &nth.to_string(), &"x".repeat(40_000));
+        world.run_for(Duration::from_secs(1));
+    }
+    world.kill(filler);
+    world.run_for(Duration::from_secs(60));
+    RelayId::ALL.into_iter().for_each(|relay| world.slow_reads(relay, fetch_time));
+}
+
+/// Of the reads that held up a main thread, those of the group's keys, by the letters that the keys begin with.
+fn blocking_reads(world: &mut World, group: GroupId) -> Vec<String> {
+    let keys = world.nodes().into_iter().flat_map(|node| world.take_blocking_reads(node));
+    let letters = |key: Vec<u8>| {
+        let length = key.windows(group.0.len()).position(|id| id == group.0)?;
+        Some(format!("{}+{}", key[..length].escape_ascii(), key.len() - length - group.0.len()))
+    };
+    keys.filter_map(letters).collect()
+}
+
+/// Bob comes back to a board that only a slow disk at his relay holds, and his subscription waits there.
+fn return_to_slow_relay(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
+    world.kill(bob);
+    world.prefer_relay(ann, relay(1));
+    world.prefer_relay(bob, HOME.relay);
+    write(world, ann, group, 8);
+    go_cold(world, Duration::ZERO);
+    world.slow_reads(HOME, SLOW);
+    world.start(bob);
+    world.run_until("a request waits", |world| world.fetches(HOME) > 0);
+}
+
+#[test]
+fn a_returning_reader_holds_up_no_main_thread() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let boards = [0, 1].map(|number| nth_board(group, number));
+    boards.iter().for_each(|board| [ann, bob].into_iter().for_each(|device| world.open(device, *board)));
+    world.settle();
+    world.kill(bob);
+    boards.iter().for_each(|board| _ = world.set(ann, *board, "missed", "1"));
+    world.run_for(Duration::from_secs(2));
+    world.kill(ann);
+    go_cold(&mut world, ms(5));
+    world.start(bob);
+    world.run_until("he has both boards", |world| {
+        boards.iter().all(|board| world.board(bob, *board).contains_key("missed"))
+    });
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+}
+
+#[test]
+fn the_first_edit_of_an_idle_board_holds_up_no_main_thread() {
+    for number in [0, 1] {
+        let mut world = World::new(2);
+        world.device_config.idle_check_every = Duration::from_secs(3600);
+        let ([ann, bob], group) = team(&mut world);
+        let board = nth_board(group, number);
+        [ann, bob].into_iter().for_each(|device| world.open(device, board));
+        world.set(ann, board, "old", "1");
+        go_cold(&mut world, ms(5));
+        let edit = world.set(ann, board, "new", "1");
+        world.run_until("it is seen", |world| world.is_saved(edit) && world.board(bob, board).len() == 2);
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+    }
+}
+
+#[test]
+fn a_busy_board_does_not_wait_for_a_cold_one() {
+    let mut world = World::new(3);
+    let (returning, idle) = team(&mut world);
+    let ([cy, di], busy) = team(&mut world);
+    [cy, di].into_iter().for_each(|device| world.prefer_relay(device, HOME.relay));
+    return_to_slow_relay(&mut world, returning, idle);
+    world.set(cy, busy, "first", "1");
+    await_key(&mut world, di, busy, "first");
+    world.run_for(SLOW);
+    world.kill(returning[1]);
+    world.start(returning[1]);
+    world.run_until("a request waits", |world| world.fetches(HOME) > 0);
+    let edit = world.set(cy, busy, "second", "1");
+    let is_done = |world: &mut World| world.is_saved(edit) && world.board(di, busy).contains_key("second");
+    assert!(world.run_within(ms(500), is_done));
+    assert!(world.fetches(HOME) > 0);
+}
+
+#[test]
+fn a_reader_that_is_removed_while_it_waits_gets_nothing_later() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    return_to_slow_relay(&mut world, [ann, bob], group);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    assert!(world.fetches(HOME) > 0);
+    world.set(ann, group, "secret", "1");
+    world.run_until("he knows", |world| !world.is_member(bob, group));
+    world.settle();
+    assert!(!world.board(bob, group).contains_key("secret"));
+}
+
+#[test]
+fn a_reader_whose_records_are_trimmed_while_it_waits_gets_the_snapshot() {
+    let mut world = crate::snapshots::world(5, 20);
+    let ([ann, bob, cy], group) = team(&mut world);
+    world.prefer_relay(cy, relay(1));
+    return_to_slow_relay(&mut world, [ann, bob], group);
+    write(&mut world, ann, group, 32);
+    await_trim(&mut world, group);
+    world.settle();
+    assert_eq!(world.board(bob, group), world.board(ann, group));
+}
+
+#[test]
+fn a_reader_whose_shard_moves_while_it_waits_is_served_by_the_heir() {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(6) });
+    let ([ann, bob], group) = team(&mut world);
+    return_to_slow_relay(&mut world, [ann, bob], group);
+    world.move_shards(HOME.relay, &[1]);
+    world.tell_map(HOME);
+    assert!(world.fetches(HOME) > 0);
+    world.run_until("he has the board", |world| world.board(bob, group) == world.board(ann, group));
+    world.settle();
+}

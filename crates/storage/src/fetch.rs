@@ -1,0 +1,44 @@
+//! Reading ahead of the core, on other threads.
+//!
+//! A fetch only brings things into the caches, and the core then reads as ever. So what has changed in between needs
+//! no care, and a wrong guess of what will be read costs a wait and never an answer.
+
+use std::ops::Range;
+
+use tessellate_wire::Topic;
+use tessellate_wire::log::{Heads, LogId};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FetchId(pub u64);
+
+/// A read that the core expects to make.
+#[derive(Debug, Clone)]
+pub enum Read {
+    Row(Vec<u8>),
+    Rows {
+        keys: Range<Vec<u8>>,
+        limit: usize,
+    },
+    Logs(Topic),
+    Run {
+        topic: Topic,
+        log: LogId,
+        position: u64,
+        max_bytes: usize,
+    },
+    /// The topic's logs, and their records after the cursor.
+    Records {
+        topic: Topic,
+        cursor: Heads,
+        max_bytes: usize,
+    },
+}
+
+/// Small values are few, and often all in memory while large ones are not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Values {
+    /// Most rows, and topics' logs.
+    Small,
+    /// Records, and rows that grow with a group.
+    Large,
+}
