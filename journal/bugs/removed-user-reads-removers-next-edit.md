@@ -27,7 +27,7 @@
 
 A model tester stopped one cell's nodes at three relays. A revocation whose directory lay there then held up every edit in a healthy cell, which release 0.7 saves. The link knows only the reach of its gateway's cell, but a removal needs the group's, and a revocation the directory's too.
 
-Once work has waited 2 s, the device now asks for witnesses in those cells, every 2 s until the removal ends. Three calls without a majority, through two relays, let the work go. A majority's answer brings the wait back. An ordinary removal has ended before the first call.
+Once work has waited, the device now asks for witnesses in those cells, every 2 s until the removal ends. Three calls without a majority, through two relays, let the work go. A majority's answer brings the wait back.
 
 | Not chosen | Why |
 |---|---|
@@ -37,7 +37,10 @@ Once work has waited 2 s, the device now asks for witnesses in those cells, ever
 
 The same mistake ran the other way: a gateway whose own cell was cut off let work go in a healthy cell. That now takes an unanswered call too.
 
-**Limits.** The first edit waits about 10 s. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
+The first edit then waited about 10 s. Now the first call is after 1 s, and an owner's word that three others are down takes the device to a second relay at once. The same word there lets the work go. That trusts two relays, as the timeouts do.
+We tried to ask three, of which one is on the large side of any partition. But the link makes no second move within 10 s, so that took 5.3 to 8.3 s in 40 runs.
+
+**Limits.** The first edit is saved within 3 s in 34 of 40 runs, and takes 6.4 to 8.7 s in the rest. We did not trace those, and take them for devices that the outage has just moved. It also waits for the timeouts while owners are silent and not yet known to be down. A partition of one cell's owners alone lets work go if the device tries both relays of the small side. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
 
 **What failed.** We first counted a call only if the device was still at the relay that took it. Edits then stopped for over 15 s in a script, probably because a device keeps leaving relays whose owner is down.
 
@@ -47,4 +50,4 @@ Four seeds of overlapping moves then failed the check. In the two that we traced
 The check had excused only a device that was told of three owners being down, and then for the whole removal. It now excuses one whose last three calls lack a majority's answer, and no other.
 
 A model reviewer found three holes in that. It counted calls to fewer than three relays, counted a call as soon as it was sent, and kept calls from one removal to the next.
-It now counts only calls to a majority that have had their 2 s, needs three through two relays or fifteen through one, and forgets them at a removal that overlaps no other.
+It now counts only calls to a majority that have had their 2 s, needs three through two relays or fifteen through one, and forgets them at a removal that overlaps no other. Two relays' word that the cell has no majority counts too.

@@ -64,4 +64,6 @@ pub const BID_CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
 /// A restore waits for its turn: the device looks again.
 pub const TURN_REVIEWED_EVERY: Duration = Duration::from_millis(25);
 /// Work still waits for the device's own removal: it asks whether the cells that this needs have a majority.
+pub const FIRST_ROLL_CALL_AFTER: Duration = Duration::from_secs(1);
+/// It asks again.
 pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);

@@ -6,19 +6,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
 
 use crate::context::{Context, Core};
 use crate::membership::Host;
 use crate::reading::holdings::Question;
-use crate::timers::{BARE_MAJORITY_READY_WITHIN, ROLL_CALL_EVERY};
+use crate::timers::{BARE_MAJORITY_READY_WITHIN, FIRST_ROLL_CALL_AFTER, ROLL_CALL_EVERY};
 use crate::{Connectivity, Store};
 
 /// After so many unanswered calls, through two relays or more, a cell has no majority. One relay might be lying.
 const UNANSWERED_CALLS: u32 = 3;
 /// The same if the device gets through to no second relay.
 const UNANSWERED_CALLS_AT_ONE: u32 = 15;
+/// No call has to time out once so many relays say that too many owners are down.
+const DENIALS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct OwnRemovals {
@@ -40,6 +42,10 @@ struct RollCall {
     asked: Option<(Question, RelayId)>,
     unanswered: u32,
     unanswered_at: RelaySet,
+    /// Until its relay has said that too many owners are down.
+    latest: Option<Question>,
+    /// The relays that have said so.
+    denied_at: RelaySet,
 }
 
 impl RollCall {
@@ -52,6 +58,7 @@ impl RollCall {
         if self.asked.is_some_and(|(it, _)| context.holdings.relays(topic, it, |_| true).len() >= MAJORITY) {
             *self = RollCall::new(self.due);
         }
+        self.follow_denials(context, topic);
         let Some(relay) = context.relay().filter(|_| self.due <= now) else { return };
         // It has been offline or asleep, so its last call says nothing.
         if self.due + ROLL_CALL_EVERY <= now {
@@ -71,8 +78,26 @@ impl RollCall {
         }
         let question = context.new_question();
         self.asked = Some((self.asked.map_or(question, |(first, _)| first), relay));
+        self.latest = Some(question);
         context.ask(topic, question, RelayId::ALL.into_iter().collect(), false);
         (self.planned, self.due) = (now + ROLL_CALL_EVERY, now + ROLL_CALL_EVERY);
+    }
+
+    /// Takes the question to a second relay at once, if the first denies that the cell has a majority.
+    fn follow_denials<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        let Some((_, through)) = self.asked else { return };
+        // A relay that is cut off as a whole says so too, and the link then looks for the others.
+        let is_denied = |it: &mut Question| {
+            context.holdings.unasked(topic, *it).len() > RELAYS - MAJORITY
+                && context.link.reachable().len() >= MAJORITY
+        };
+        let is_new = self.latest.take_if(is_denied).is_some() && self.denied_at.insert(through);
+        let Some(relay) = context.relay().filter(|_| self.denied_at.len() < DENIALS) else { return };
+        if is_new && relay == through && !is_cut_off(context) {
+            context.report_stuck();
+        } else if self.latest.is_none() && !self.denied_at.contains(relay) {
+            (self.planned, self.due) = (context.now(), context.now());
+        }
     }
 
     fn has_failed(&self, is_cut_off: bool, now: Time) -> bool {
@@ -81,7 +106,7 @@ impl RollCall {
             1 => UNANSWERED_CALLS_AT_ONE,
             _ => UNANSWERED_CALLS,
         };
-        self.unanswered >= limit && now < self.due + ROLL_CALL_EVERY
+        (self.unanswered >= limit || self.denied_at.len() >= DENIALS) && now < self.due + ROLL_CALL_EVERY
     }
 }
 
@@ -133,8 +158,8 @@ impl<S: Store> Core<S> {
         let topics = BTreeSet::from_iter(delayed.flat_map(|group| self.topics_of_removal(*group)));
         let mut earlier = std::mem::take(&mut self.context.own_removals.roll_calls);
         // Most removals have ended by then.
-        let due =
-            self.context.now() + if is_cut_off(&self.context) { Default::default() } else { ROLL_CALL_EVERY };
+        let due = self.context.now()
+            + if is_cut_off(&self.context) { Default::default() } else { FIRST_ROLL_CALL_AFTER };
         for topic in topics {
             let mut call = earlier.remove(&topic).unwrap_or(RollCall::new(due));
             call.advance(&mut self.context, topic);

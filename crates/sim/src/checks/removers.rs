@@ -1,12 +1,13 @@
 //! A device that has asked for a removal sends no edit under the old key while five relays are in reach, unless
-//! its calls for witnesses in the group's own cell have gone without a majority's answer for long enough.
+//! its calls for witnesses in the group's own cell have gone without a majority's answer for long enough, or two
+//! relays have said that it has none.
 
 use std::time::Duration;
 
 use tessellate_device::Connectivity;
 use tessellate_device::membership::{Asked, Change, ChangeId, Role};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic};
 
 use crate::{Dev, Message, Packet, Place, SimDevice};
@@ -34,12 +35,14 @@ struct Call {
     through: RelayId,
     /// Of it or a later one.
     answers: RelaySet,
+    /// Its relay has said that too many owners are down.
+    is_denied: bool,
 }
 
 impl Calls {
     fn see_call(&mut self, nonce: u64, asked: RelaySet, through: RelayId, at: Time) {
         if asked.len() >= MAJORITY && self.0.iter().all(|earlier| earlier.nonce != nonce) {
-            self.0.push(Call { nonce, at, through, answers: RelaySet::default() });
+            self.0.push(Call { nonce, at, through, answers: RelaySet::default(), is_denied: false });
         }
     }
 
@@ -50,10 +53,18 @@ impl Calls {
         }
     }
 
+    fn see_unasked(&mut self, nonce: u64, down: RelaySet) {
+        let call = self.0.iter_mut().filter(|call| call.nonce == nonce);
+        call.for_each(|call| call.is_denied = down.len() > RELAYS - MAJORITY);
+    }
+
     fn show_no_majority(&self, now: Time) -> bool {
+        let deniers: RelaySet =
+            self.0.iter().filter(|call| call.is_denied).map(|call| call.through).collect();
         let failed = self.0.iter().filter(|call| call.at + ANSWERED_WITHIN <= now);
         let relays: RelaySet = failed.clone().map(|call| call.through).collect();
-        failed.count() >= if relays.len() > 1 { UNANSWERED_CALLS } else { UNANSWERED_CALLS_AT_ONE }
+        deniers.len() > 1
+            || failed.count() >= if relays.len() > 1 { UNANSWERED_CALLS } else { UNANSWERED_CALLS_AT_ONE }
     }
 }
 
@@ -91,6 +102,11 @@ impl Removers {
             (Message::ToDevice(ToDevice::Witness(witness)), _, Place::Device(device)) => {
                 if let Some(calls) = self.calls_about(device, witness.statement.topic) {
                     calls.see_answer(witness.statement.nonce, witness.relay);
+                }
+            }
+            (Message::ToDevice(ToDevice::Unasked { topic, nonce, relays }), _, Place::Device(device)) => {
+                if let Some(calls) = self.calls_about(device, *topic) {
+                    calls.see_unasked(*nonce, *relays);
                 }
             }
             _ => {}

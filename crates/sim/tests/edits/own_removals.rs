@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
-use tessellate_wire::device::Request;
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, nth_board, relay};
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, NodeId};
 
@@ -192,15 +192,60 @@ fn edits_go_on_while_a_cell_that_the_removal_needs_has_no_majority() {
     }
 }
 
-/// A known issue: the device begins to ask the cell for witnesses only once work waits.
+#[test]
+fn the_first_edit_is_prompt_while_a_cell_that_the_removal_needs_has_no_majority() {
+    assert_first_edit_is_prompt(0);
+}
+
+/// A known issue: in 6 of these 20 runs it takes over 6 s.
 #[test]
 #[should_panic(expected = "the first edit waits")]
-fn the_first_edit_is_prompt_while_a_cell_that_the_removal_needs_has_no_majority() {
-    let (mut world, [ann, _, phone], groups) = in_two_cells(0);
-    take_majority(&mut world, groups[0], 0);
-    revoke(&mut world, ann, phone);
-    let edit = world.set(ann, groups[1], "key", "1");
-    assert!(world.run_within(Duration::from_secs(3), |world| world.is_saved(edit)), "the first edit waits");
+fn so_it_is_whichever_cell_that_is() {
+    assert_first_edit_is_prompt(1);
+}
+
+fn assert_first_edit_is_prompt(short: usize) {
+    let mut late = Vec::new();
+    for seed in 0..10 {
+        for (revokes, edited) in [(true, 1), (false, short)] {
+            let (mut world, [ann, bob, phone], groups) = in_two_cells(seed);
+            take_majority(&mut world, groups[short], seed);
+            let (group, began) = (groups[edited], world.now());
+            _ = if revokes { revoke(&mut world, ann, phone) } else { remove(&mut world, ann, group, bob) };
+            let edit = world.set(ann, group, "key", "1");
+            world.run_until("it is saved", |world| world.is_saved(edit));
+            let took = world.now() - began;
+            late.extend((took > Duration::from_secs(3)).then_some((seed, revokes, took)));
+        }
+    }
+    assert_eq!(late, [], "the first edit waits");
+}
+
+#[test]
+fn a_removed_user_gets_nothing_although_one_relay_denies_that_the_cell_has_a_majority() {
+    for seed in 0..5 {
+        let (mut world, [ann, bob, _], [group, _]) = in_two_cells(seed);
+        let liar = relay(seed as usize);
+        move_to(&mut world, ann, liar);
+        world.tamper(move |packet| match &mut packet.message {
+            _ if packet.from.relay() != Some(liar) => Fate::Deliver,
+            Message::ToDevice(ToDevice::Epoch { .. }) => Fate::Drop,
+            Message::ToDevice(message) => {
+                if let ToDevice::Witness(witness) = message {
+                    let (topic, nonce) = (witness.statement.topic, witness.statement.nonce);
+                    *message = ToDevice::Unasked { topic, nonce, relays: liar.others().collect() };
+                }
+                Fate::Deliver
+            }
+            _ => Fate::Deliver,
+        });
+        let readable = count_readable(&mut world, ann, group);
+        let change = remove(&mut world, ann, group, bob);
+        let edit = world.set(ann, group, "secret", "1");
+        world.await_outcome(ann, change).unwrap();
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        assert_eq!(readable.get(), 0, "seed {seed}");
+    }
 }
 
 #[test]
