@@ -92,6 +92,7 @@ impl Gateway {
             Down::Unknown(_) => cx.counters.unknown_messages += 1,
             Down::Brake(is_on) => self.brake.set(from, is_on),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
+            Down::Bridged { sessions, message } => self.pass_on_bridged(cx, from, &sessions, &message),
             Down::FanOut { topic, pace, author, message, for_author } => {
                 let own = for_author.as_ref().unwrap_or(&message);
                 let author = author.and_then(session_named).map(|(id, _)| (id, own));

@@ -5,6 +5,7 @@
 mod admission;
 mod backlogs;
 mod brake;
+mod bridges;
 mod charters;
 mod dates;
 mod fan_out;
@@ -13,6 +14,7 @@ mod lobby;
 mod outlook;
 mod pages;
 mod parts;
+mod pulses;
 mod requests;
 mod restarts;
 mod routes;
@@ -28,14 +30,16 @@ use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
 use brake::Brake;
+use bridges::Bridges;
 use charters::Charters;
 use indexmap::IndexMap;
 use lobby::Lobby;
 use outlook::Outlook;
 use pages::Pages;
+use pulses::Pulses;
 use sessions::{Sessions, Stage};
 use smallvec::SmallVec;
-use standbys::Standbys;
+use standbys::{Standbys, Wish};
 use tessellate_relay_base::{Outgoing, SessionId, beats, blocked, context, link_end, peers, scheduler};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
@@ -43,7 +47,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::Up;
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec, live};
+use tessellate_wire::{DeviceId, Features, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec, live};
 use uplinks::Uplinks;
 
 use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
@@ -53,6 +57,8 @@ use crate::context::Context;
 const MAX_PINGS_PER_S: u64 = 1000;
 /// Asking for dates costs five signatures, and counts as this many pings.
 const PINGS_PER_POLL: u64 = 100;
+/// The same for standing by, which may draw records.
+const PINGS_PER_WISH: u64 = 5;
 /// Sent away at each tick while draining, so that they do not all reach the next node at once.
 const DRAINED_PER_TICK: usize = 1000;
 
@@ -69,6 +75,8 @@ pub struct Gateway {
     blocked_users: BTreeSet<UserId>,
     outlook: Outlook,
     pub standbys: Standbys,
+    pub pulses: Pulses,
+    bridges: Bridges,
     charters: Charters,
     lobby: Lobby,
     brake: Brake,
@@ -151,7 +159,7 @@ impl Gateway {
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, id: SessionId) {
-        self.standbys.remove(id);
+        self.standbys.remove(&mut self.pulses, id, cx.now());
         self.leave_owners(cx, id);
         let Some(mut session) = self.sessions.remove(cx, id) else { return };
         session.count_traffic(cx);
@@ -166,7 +174,7 @@ impl Gateway {
     pub fn deadline(&self, now: Time) -> Option<Time> {
         let backlog = (!self.lobby.is_empty() || !self.pages.is_empty()).then_some(now);
         let braked = self.brake.deadline(now, |id| self.sessions.owners_of(id));
-        [backlog, braked, self.sessions.deadline(), self.standbys.deadline()].into_iter().flatten().min()
+        [backlog, braked, self.sessions.deadline(), self.pulses.deadline()].into_iter().flatten().min()
     }
 
     pub fn tend_brake(&mut self, cx: &mut Context) {
@@ -197,9 +205,7 @@ impl Gateway {
             self.sum_backlogs(cx);
         }
         self.standbys.tick(cx, &mut self.sessions);
-        if !cx.peers.iter().any(|(_, peer)| peer.is_up) {
-            self.send_late_pongs(cx);
-        }
+        self.pulses.tick(cx);
         self.share_maps(cx);
         self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {
@@ -274,9 +280,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                if !self.standbys.puts_off_pong(cx, id) {
-                    self.send_pong(cx, id);
-                }
+                self.send_pong(cx, id);
             }
             (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;
@@ -299,13 +303,17 @@ impl Gateway {
                 }
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
-            (Stage::Ready { .. }, ToRelay::StandBy { in_use, rank }) => {
+            (Stage::Ready { .. }, ToRelay::StandBy { in_use, rank, boards }) => {
+                session.pings.try_spend(cx.now(), PINGS_PER_WISH, MAX_PINGS_PER_S, Duration::from_secs(1))?;
+                session.sends_copies = session.release.features.contains(Features::BRIDGING);
                 self.leave_owners(cx, id);
-                self.standbys.insert(cx, &mut self.sessions, id, in_use, rank);
+                let wish = Wish { in_use, rank, boards };
+                self.standbys.insert(cx, &mut self.sessions, &mut self.pulses, id, wish);
+                self.join_bridges(cx, id, in_use);
             }
-            (Stage::Ready { .. }, ToRelay::Warned) => self.standbys.note_leaving(id, cx.now()),
             (Stage::Ready { .. }, ToRelay::Hurry) => {
-                self.standbys.remove(id);
+                session.sends_copies = false;
+                self.standbys.note_moved(&mut self.pulses, id, cx.now());
                 if session.subscribed.is_empty() && !self.lobby.holds(id) {
                     self.enter_lobby(cx, id, true);
                 }
@@ -315,7 +323,11 @@ impl Gateway {
                 if !session.restarting.iter().all(|shards| restarts::trim(&mut request, shards)) {
                     return Ok(());
                 }
-                if self.lobby.holds_back(id, &request) {
+                if session.sends_copies {
+                    if !self.is_needless_copy(id, &request) {
+                        self.handle_request(cx, id, (device, user), request, bytes);
+                    }
+                } else if self.lobby.holds_back(id, &request) {
                     self.hold(cx, id, request, bytes);
                 } else if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes)
                 {
@@ -324,20 +336,6 @@ impl Gateway {
             }
         }
         Ok(())
-    }
-
-    /// Any frame has come from the node.
-    pub fn note_heard(&mut self, cx: &mut Context, from: NodeId) {
-        self.standbys.note_heard(from);
-        if from.relay != cx.id.relay {
-            self.send_late_pongs(cx);
-        }
-    }
-
-    fn send_late_pongs(&mut self, cx: &mut Context) {
-        while let Some(id) = self.standbys.pop_unanswered() {
-            self.send_pong(cx, id);
-        }
     }
 
     fn send_pong(&mut self, cx: &mut Context, id: SessionId) {

@@ -79,6 +79,8 @@ pub struct Session {
     /// The key whose token has admitted it.
     pub token_key: Option<PublicKey>,
     pub restarts: u8,
+    /// It is a standby, whose submissions are copies of its device's session's.
+    pub sends_copies: bool,
     pub owners: SmallVec<[UsedOwner; 4]>,
     pub subscribed: Set<Topic>,
     /// The shards of each restart that the device has yet to answer.

@@ -151,9 +151,15 @@ impl Link {
         }
     }
 
-    pub fn handle_restart(&mut self, shards: Shards, now: Time) {
-        self.send_message(&ToRelay::Restarted(shards));
-        self.session.iter_mut().for_each(|session| session.note_restart(now));
+    /// Returns whether it concerns the session. Any other connection may yet become that, and so answers too.
+    pub fn handle_restart(&mut self, id: ConnectionId, shards: Shards, now: Time) -> bool {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.connection(id)
+            .into_iter()
+            .for_each(|it| it.send(&ToRelay::Restarted(shards.clone()), &mut outputs));
+        self.outputs = outputs;
+        let session = self.session.as_mut().filter(|session| session.connection.id == id);
+        session.map(|session| session.note_restart(now)).is_some()
     }
 
     pub fn handle_closed(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
@@ -171,7 +177,6 @@ impl Link {
             self.standby_at = None;
         }
         self.consultant.take_if(|consultant| consultant.id == id);
-        self.former.take_if(|(former, _)| former.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
         if session.as_ref().is_some_and(|session| session.is_answered) {
             self.backoff.note_lost_session();

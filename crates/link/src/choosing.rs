@@ -38,12 +38,9 @@ impl Link {
             }
         }
         self.review_gateways(federation);
-        if self.undo_false_alarm(federation, now, rng) || self.fail_over(federation, now, rng) {
+        if self.fail_over(federation, now, rng) {
             self.swapped_at = Some(now);
             return true;
-        }
-        if self.session.is_some() && self.kept_until().is_some_and(|until| until <= now) {
-            self.give_up_kept_session();
         }
         self.review_backoff(now);
         self.review(now, rng);
@@ -151,7 +148,7 @@ impl Link {
                 .into_iter()
                 .chain(avoided)
                 .chain(self.gateways.shunned.ends().map(Some))
-                .chain([self.backoff.ends_if_served(), self.kept_until()])
+                .chain([self.backoff.ends_if_served()])
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
                 .chain([self.consultant_due(now), self.save_awaited_until(now), self.follows_until(now)])
         });
@@ -416,10 +413,10 @@ impl Link {
     ) {
         let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
         let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
-        if self.session.is_some() || has_failed_over || self.was_in_use(now) {
+        let was_standby = connection.watches.take().is_some();
+        if was_standby || self.session.is_some() || has_failed_over || self.was_in_use(now) {
             connection.send(&ToRelay::Hurry, &mut self.outputs);
         }
-        connection.watches = None;
         let mut session = Session::new(connection, now);
         let mut standby = self.standby.take_if(|standby| standby.node.relay != relay);
         if let Some(old) = self.session.take() {
@@ -456,7 +453,6 @@ impl Link {
         self.review_gateways(federation);
         self.review_detour(now);
         standby.into_iter().for_each(|standby| self.stand_by(standby, federation));
-        self.drop_former();
         self.stop_consulting();
         self.relays.note_promising(relay);
         (self.calm_at, self.reviews, self.review_at) =

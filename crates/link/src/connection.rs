@@ -8,7 +8,7 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{NodeId, Release, Time};
+use tessellate_wire::{BoardId, Features, NodeId, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
 use crate::{ConnectionId, Output};
@@ -36,8 +36,9 @@ pub(super) struct Connection {
     pub is_congested: bool,
     /// The gateway that it was last asked to watch, unless it has been the session since.
     pub watches: Option<NodeId>,
-    /// The rank that it was told then.
+    /// What else it was told then.
     pub rank: u8,
+    pub boards: Vec<BoardId>,
     /// At first, when it was dialled.
     pub heard_at: Time,
     pub pinged_at: Time,
@@ -60,6 +61,7 @@ impl Connection {
             is_congested: false,
             watches: None,
             rank: 0,
+            boards: Vec::new(),
             heard_at: now,
             pinged_at: now,
             awaits_pong: false,
@@ -77,9 +79,16 @@ impl Connection {
         encode_into(message, &mut self.frame);
     }
 
-    pub fn stand_by(&mut self, in_use: NodeId, rank: u8, outputs: &mut VecDeque<Output>) {
-        (self.watches, self.rank) = (Some(in_use), rank);
-        self.send(&ToRelay::StandBy { in_use, rank: Some(rank) }, outputs);
+    /// Tells the node only what is news to it.
+    pub fn stand_by(&mut self, in_use: NodeId, rank: u8, boards: &[BoardId], outputs: &mut VecDeque<Output>) {
+        if (self.watches, self.rank, &self.boards[..]) != (Some(in_use), rank, boards) {
+            (self.watches, self.rank, self.boards) = (Some(in_use), rank, boards.to_vec());
+            self.send(&ToRelay::StandBy { in_use, rank: Some(rank), boards: boards.to_vec() }, outputs);
+        }
+    }
+
+    pub fn has(&self, features: Features) -> bool {
+        self.release.is_some_and(|release| release.features.contains(features))
     }
 
     pub fn ping(&mut self, now: Time) {

@@ -8,6 +8,7 @@
 mod alarms;
 mod arrivals;
 mod backoff;
+mod bridging;
 pub mod calendar;
 pub mod carrier;
 mod choosing;
@@ -29,7 +30,7 @@ use std::time::Duration;
 use tessellate_device_base::agenda;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::device::{Pong, Request, ToRelay};
-use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Release, Time};
+use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, RelaySet, Release, Time};
 
 pub use self::arrivals::dismissal;
 use self::backoff::Backoff;
@@ -59,10 +60,10 @@ pub struct Link {
     standby_at: Option<Time>,
     /// The relay that the last review found better for it.
     better_standby: Option<RelayId>,
-    has_open_board: bool,
+    /// As many as a standby can bridge, in order.
+    open_boards: Vec<BoardId>,
     spreading: Spreading,
-    /// The session that was left on that relay's warning, until it answers or is given up.
-    former: Option<(Connection, RelayId)>,
+    bridging: bridging::Bridging,
     swapped_at: Option<Time>,
     /// A connection that is open only for `questions`.
     consultant: Option<Connection>,
@@ -288,7 +289,6 @@ impl Link {
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);
         self.drop_standby();
-        self.drop_former();
         self.stop_consulting();
         self.relays.doubt_everything();
         for relay in RelayId::ALL {
@@ -347,6 +347,7 @@ impl Link {
     pub fn note_saved(&mut self, took: Duration, now: Time) {
         self.saved_at = Some(now);
         self.slowest_save.note(took, now);
+        self.note_save_time(took, now);
         if self.in_use().is_some_and(|one| took > one.least_round_trip + PING_AFTER + SLACK / 2) {
             self.report(Trouble::Slow, now);
         } else {
@@ -399,7 +400,6 @@ impl Link {
             .iter_mut()
             .chain(&mut self.standby)
             .chain(&mut self.consultant)
-            .chain(self.former.as_mut().map(|(former, _)| former))
             .for_each(|connection| connection.flush(&mut self.outputs));
     }
 
@@ -407,7 +407,6 @@ impl Link {
     pub fn shut_down(&mut self) {
         self.outputs.retain(|output| matches!(output, Output::Close { .. }));
         self.drop_standby();
-        self.drop_former();
         self.stop_consulting();
         self.candidates.extend(self.session.take().map(|session| session.connection));
         self.close_candidates(|_| true);
@@ -418,13 +417,7 @@ impl Link {
     }
 
     fn all(&self) -> impl Iterator<Item = &Connection> {
-        let former = self.former.as_ref().map(|(former, _)| former);
-        self.in_use()
-            .into_iter()
-            .chain(&self.candidates)
-            .chain(&self.standby)
-            .chain(&self.consultant)
-            .chain(former)
+        self.in_use().into_iter().chain(&self.candidates).chain(&self.standby).chain(&self.consultant)
     }
 
     fn word(&self) -> Option<Pong> {
@@ -438,7 +431,6 @@ impl Link {
             .chain(&mut self.candidates)
             .chain(&mut self.standby)
             .chain(&mut self.consultant)
-            .chain(self.former.as_mut().map(|(former, _)| former))
             .find(|connection| connection.id == id)
     }
 

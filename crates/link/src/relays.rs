@@ -38,8 +38,6 @@ struct Known {
     /// The latency may be from another network, so the next round trip replaces it.
     is_stale: bool,
     strikes: Strikes,
-    /// Its warnings about a relay that then answered.
-    false_alarms: Strikes,
     /// What the relay in use says is wrong with this one.
     hearsay: Option<Condition>,
     /// Until then the device takes its node for the board in focus to be busy.
@@ -77,16 +75,6 @@ impl Relays {
 
     pub fn strikes(&self, relay: RelayId) -> &Strikes {
         &self.known[relay.index()].strikes
-    }
-
-    /// Whether the device goes there on a warning alone.
-    pub fn is_believed(&self, relay: RelayId, now: Time) -> bool {
-        let Known { strikes, false_alarms, .. } = &self.known[relay.index()];
-        !strikes.is_avoided(now) && !false_alarms.is_avoided(now)
-    }
-
-    pub fn note_false_alarm(&mut self, relay: RelayId, now: Time) {
-        self.known[relay.index()].false_alarms.add(IF_WRONG, now);
     }
 
     pub fn hearsay(&self, relay: RelayId) -> Option<Condition> {

@@ -1,7 +1,7 @@
 //! A second connection, kept ready while a board is open, so that a failover needs no handshake.
 
 use tessellate_wire::chooser::{Condition, choose};
-use tessellate_wire::{Federation, RelayId, Rng, Time};
+use tessellate_wire::{BoardId, Features, Federation, RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
@@ -10,8 +10,10 @@ use crate::Output;
 use crate::agenda::up_to;
 
 impl Link {
-    pub fn set_has_open_board(&mut self, has_open_board: bool) {
-        self.has_open_board = has_open_board;
+    pub fn set_open_boards(&mut self, boards: impl Iterator<Item = BoardId>) {
+        self.open_boards.clear();
+        self.open_boards.extend(boards);
+        self.open_boards.sort_unstable();
     }
 
     /// Where a standby should be, if one is wanted and there is none in the right place.
@@ -47,28 +49,30 @@ impl Link {
         self.brief_standby(federation);
     }
 
-    /// Tells the standby which gateway to watch. In another cell that is the same relay's gateway there, which shows
-    /// when the whole relay fails. If even one device in a hundred named its own, every two nodes would need a trunk.
+    /// Tells the standby which gateway to watch. If even one device in a hundred had it watch another cell's directly,
+    /// every two nodes would need a trunk. So unless it can ask a sibling, it watches the same relay's gateway in its
+    /// own cell, which shows when the whole relay fails.
     fn brief_standby(&mut self, federation: &Federation) {
         let Some((standby, own)) = self.standby.as_ref().zip(self.in_use().map(|own| own.node)) else {
             return;
         };
+        let has_sibling = || {
+            standby.has(Features::BRIDGING) && federation.node(own).is_some_and(|it| !it.shards.is_empty())
+        };
         let watched = match standby.watches.filter(|watched| watched.relay == own.relay) {
-            _ if !self.is_out_of_cell(standby) => own,
-            Some(_) => return,
+            _ if !self.is_out_of_cell(standby) || has_sibling() => own,
+            Some(watched) => watched,
             None => self.gateways.facing(federation, standby.node, own.relay).unwrap_or(own),
         };
-        let rank = self.spreading.rank;
-        if let Some(standby) =
-            self.standby.as_mut().filter(|it| (it.watches, it.rank) != (Some(watched), rank))
-        {
-            standby.stand_by(watched, rank, &mut self.outputs);
-        }
+        let (rank, boards) = (self.spreading.rank, &self.open_boards);
+        self.standby
+            .iter_mut()
+            .for_each(|standby| standby.stand_by(watched, rank, boards, &mut self.outputs));
     }
 
     /// Makes the standby a candidate once its relay would be dialled.
     pub(super) fn tend_standby(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
-        if !self.has_open_board && self.used_at().is_none_or(|at| now - at >= PING_WHEN_IDLE) {
+        if self.open_boards.is_empty() && self.used_at().is_none_or(|at| now - at >= PING_WHEN_IDLE) {
             self.drop_standby();
         } else if self.lacks_standby(now)
             && self.session.is_some()

@@ -46,6 +46,14 @@ pub const FIRST_SHUN: Duration = Duration::from_secs(4);
 pub const LONGEST_SHUN: Duration = Duration::from_secs(60);
 /// After a node was last shunned: it starts afresh.
 pub const SHUN_REMEMBERED: Duration = Duration::from_secs(300);
+/// An edit has been unsaved for this much longer than the round trips explain: it is copied to the standby.
+pub const SAVE_SLACK: Duration = Duration::from_millis(50);
+/// That is done no sooner than this, since the standby's node must have missed the session's by then.
+pub const NODE_MISSED_WITHIN: Duration = Duration::from_millis(110);
+/// After a copy or a late save: an edit may be copied unasked again.
+pub const COPY_UNASKED_EVERY: Duration = Duration::from_secs(2);
+/// After the standby last passed on records: edits are no longer copied to it.
+pub const BRIDGE_HOLDS_FOR: Duration = Duration::from_secs(1);
 /// The bucket gains one handshake or resend.
 pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 

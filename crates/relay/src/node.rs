@@ -183,7 +183,7 @@ impl<S: Store> Node<S> {
         if from == cx.id || from.relay != cx.id.relay && cx.federation.node(from).is_none() {
             return;
         }
-        self.gateway.note_heard(cx, from);
+        self.gateway.pulses.note_heard(cx, from);
         let now = cx.now();
         match lane {
             Lane::Bulk => self.bulk.push(now, from, frame),
@@ -245,8 +245,10 @@ impl<S: Store> Node<S> {
                 Ok(PeerMessage::Date { session, dated }) if dated.relay == from.relay => {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
-                Ok(PeerMessage::Watch) => self.gateway.standbys.handle_watch(from, cx.now()),
-                Ok(PeerMessage::Pulse) => self.gateway.standbys.handle_pulse(from),
+                Ok(PeerMessage::Watch) => self.gateway.pulses.handle_watch(from, cx.now()),
+                Ok(PeerMessage::Pulse) => self.gateway.pulses.handle_pulse(from),
+                Ok(PeerMessage::WatchFor(of)) => self.gateway.pulses.handle_watch_for(cx, from, of),
+                Ok(PeerMessage::Lapse { of, lapse }) => self.gateway.pulses.handle_lapse(cx, from, of, lapse),
                 Ok(PeerMessage::Admitted { token, user }) => {
                     admissions::handle_admitted(&mut self.owner.shared, &token, user)
                 }
@@ -417,7 +419,7 @@ impl<S: Store> Node<S> {
             self.gateway.tick(&mut self.owner.shared.cx, self.owner.vitals.pressure.sent_away());
         }
         self.gateway.restart_unlinked(&mut self.owner.shared.cx);
-        self.gateway.standbys.pulse(&mut self.owner.shared.cx, &mut self.gateway.sessions);
+        self.gateway.tend_bridges(&mut self.owner.shared.cx);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
             self.owner.sweep();
@@ -426,6 +428,8 @@ impl<S: Store> Node<S> {
         self.owner.work();
         self.owner.shared.audiences.release_due(now);
         self.exchange_locally();
+        self.owner.serve_bridges();
+        self.pass_down_locally();
         self.gateway.pass_on_pages(&mut self.owner.shared.cx);
         let beat = self.beats.take(now, self.work(), self.spacing());
         self.owner.beat(beat);

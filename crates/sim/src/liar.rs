@@ -200,6 +200,9 @@ impl Liar {
             ToDevice::Page { topic, runs, .. } => {
                 runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience))
             }
+            ToDevice::Bridged { board, runs, .. } => {
+                runs.iter_mut().for_each(|run| self.retell(&Topic::Board(*board), run, is_second_audience))
+            }
             ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
             ToDevice::News(news) => self.hide_news(news),
             ToDevice::Changed { topic: Topic::Group(_) } | ToDevice::Unchanged(_) => {}

@@ -55,10 +55,10 @@ pub enum ToRelay {
         /// A node that has too many standbys sends [`ToDevice::NoRoom`] to those with the highest.
         #[serde(default)]
         rank: Option<u8>,
+        /// The open ones, which the node is to [bridge](crate::bridge).
+        #[serde(default)]
+        boards: Vec<BoardId>,
     },
-    /// The device has moved to its standby, which misses this gateway. Its subscriptions here stand, and it comes back
-    /// if the ping that follows is answered promptly. That pong waits until the gateway has heard from another relay.
-    Warned,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -330,7 +330,7 @@ pub enum ToDevice {
     /// Of a page or a large frame.
     Part(Part),
     Took(Took),
-    /// To a standby: the gateway that the device uses is silent.
+    /// To a standby: the gateway that the device uses has been silent for longer than a stall.
     Unheard(NodeId),
     /// Stands for a `Run` of a board.
     Short(Short),
@@ -398,6 +398,12 @@ pub enum ToDevice {
     LiftWanted {
         board: BoardId,
         user: UserId,
+    },
+    /// To a standby: a node that serves the device is late. These are the board's latest records, and the relay's epoch.
+    Bridged {
+        board: BoardId,
+        epoch: u64,
+        runs: Vec<Run>,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]

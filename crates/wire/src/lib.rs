@@ -6,6 +6,7 @@ pub mod activation;
 pub mod admission;
 mod blob_id;
 mod board_id;
+pub mod bridge;
 pub mod budget;
 pub mod buffers;
 pub mod charter;

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bridge::Viewer;
 use crate::codec::decode_first;
 use crate::device::{Request, ToRelay};
-use crate::{DeviceId, RelaySet, Shards, Topic, UserId, framed};
+use crate::{DeviceId, NodeId, RelaySet, Shards, Topic, UserId, framed};
 
 /// Frames are numbered so that either side notices a loss. The link then ends, and its sessions restart.
 /// A frame without messages keeps the link alive.
@@ -36,6 +37,14 @@ pub enum Up {
     LateViewer,
     /// The owner answers with one frame, and neither side keeps the link alive until the gateway's next.
     Rest,
+    /// These want their boards' latest records, and all further ones while that node is late.
+    Bridge {
+        late: NodeId,
+        viewers: Vec<Viewer>,
+    },
+    Unbridge {
+        late: NodeId,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -93,6 +102,11 @@ pub enum Down {
     Filling(Filling),
     /// While this owner is congested, the relays that are busy, with its own. Otherwise none, as a new link assumes.
     Congested(RelaySet),
+    /// For these [viewers](Up::Bridge), unless their lines are busy.
+    Bridged {
+        sessions: Vec<u64>,
+        message: Bytes,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

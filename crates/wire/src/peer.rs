@@ -130,6 +130,12 @@ pub enum PeerMessage {
     /// The rest of its body is a whole frame, with short names for ids that the trunk has carried before. Drivers make
     /// and read it.
     Abridged,
+    /// From a sibling, which has no trunk to this peer of the receiver's. It wants each [`PeerMessage::Lapse`].
+    WatchFor(crate::NodeId),
+    Lapse {
+        of: crate::NodeId,
+        lapse: crate::bridge::Lapse,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

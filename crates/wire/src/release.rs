@@ -27,10 +27,10 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS, KEPT_SESSIONS, TEAMS, BRIEF];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
-const KEPT_SESSIONS: Feature = Feature { number: 1, name: "kept-sessions", scope: Scope::Link };
+const BRIDGING: Feature = Feature { number: 1, name: "bridging", scope: Scope::Link };
 const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
 const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
 
@@ -41,8 +41,8 @@ impl Features {
     /// Relays keep embargoes, so that an add need not wait for snapshots.
     pub const TEAMS: Features = Features::one(TEAMS.number);
 
-    /// A gateway knows [`ToRelay::Warned`](crate::device::ToRelay::Warned).
-    pub const KEPT_SESSIONS: Features = Features::one(KEPT_SESSIONS.number);
+    /// A gateway [bridges](crate::bridge) the stalls of its standbys' nodes.
+    pub const BRIDGING: Features = Features::one(BRIDGING.number);
 
     /// A node knows [`PeerMessage::Abridged`](crate::peer::PeerMessage::Abridged), and a device
     /// [`Short::Saved`](crate::shorthand::Short::Saved).

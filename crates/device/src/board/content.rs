@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BlobId, BoardId, Map, Set, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Hash, Map, Set, Time, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
@@ -41,6 +41,8 @@ pub(super) struct Content<D> {
     pub document: D,
     pub replica: Replica,
     pub kept: Kept,
+    /// The kept records that only a standby has brought, and whether each leaves a residue.
+    pub bridged: Map<Hash, bool>,
     pub premises: Premises,
     /// A rebuild forgets it, since a copy may then have been refused or lost.
     published: Published,
@@ -139,6 +141,7 @@ impl<D: Document> Content<D> {
             premises: Premises::new(&kept, outbox.held_back(board)),
             published: core.context.rows.get(&published_key(board)).unwrap_or_default(),
             kept,
+            bridged: Map::default(),
             residue: Residue::load(&mut core.context, outbox, &echoes, board, &cursor),
             echoes,
             dispute: core.context.rows.get(&Dispute::key(board)),
@@ -311,11 +314,14 @@ impl<D: Document> Content<D> {
         core: &mut Core<S>,
         outbox: &Outbox,
         cursor: &Cursor,
-        arrivals: Vec<Arrival>,
+        mut arrivals: Vec<Arrival>,
     ) {
-        for arrival in &arrivals {
-            self.kept.relocate(arrival);
+        arrivals.retain(|arrival| {
             self.echoes.handle_arrival(arrival);
+            !(self.kept.relocate(arrival) && self.place_bridged(core, arrival))
+        });
+        if !self.kept.has_orphans() {
+            self.bridged = Map::default();
         }
         self.may_need_doubtful = true;
         let is_merged =
@@ -550,7 +556,7 @@ impl<D: Document> Content<D> {
         (edits.first.sequence, arrival)
     }
 
-    fn queue(&mut self, edits: Edits, epoch: u64, update: Bytes) {
+    pub fn queue(&mut self, edits: Edits, epoch: u64, update: Bytes) {
         self.premises.note_merged(&update);
         self.journal.push(update.clone());
         self.unapplied_bytes += update.len();

@@ -236,7 +236,8 @@ impl<D: Document> Full<D> {
 
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {
         let (now, waiting) = (core.context.now(), self.content.replica.pending.waiting.len());
-        let before = std::mem::replace(&mut self.waiting, waiting);
+        let copies = std::mem::take(&mut self.content.replica.new_copies);
+        let before = std::mem::replace(&mut self.waiting, waiting) + copies;
         if waiting > before {
             self.gap_check.get_or_insert((now + GAP_WITHIN, before));
         }

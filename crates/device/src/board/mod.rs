@@ -1,6 +1,7 @@
 //! An open board: reads its logs, merges what counts, and knows when it has everything.
 
 mod auditing;
+mod bridged;
 mod content;
 mod coverage;
 mod dispute;
@@ -270,13 +271,6 @@ impl<D: Document> Board<D> {
         }
     }
 
-    /// See [`Feed::level_heads`].
-    pub fn level_heads(&mut self) -> Option<Heads> {
-        #[cfg(feature = "light")]
-        self.tally.finish_skimming(&mut self.feed);
-        self.feed.level_heads().filter(|_| self.takes_pages && (self.is_synced || self.stays_synced()))
-    }
-
     /// It syncs again after a failover, and nothing has gone wrong that the app should know of.
     fn stays_synced(&self) -> bool {
         self.is_resumed && !self.witnesses.has_doubts() && !self.is_outdated
@@ -388,7 +382,10 @@ impl<D: Document> Board<D> {
 
     /// `None` until the board knows which of the records that it has merged the relay lacks.
     pub fn missing_at_relay(&self) -> Option<Vec<Bytes>> {
-        match self.full.as_ref().map(|full| &full.content.kept).filter(|kept| kept.has_orphans()) {
+        // Bridged ones are about to be read.
+        let bridged = |content: &Content<D>| if self.feed.is_caught_up() { 0 } else { content.bridged.len() };
+        let content = self.full.as_ref().map(|full| &full.content);
+        match content.filter(|it| it.kept.count_orphans() > bridged(it)).map(|content| &content.kept) {
             Some(kept) => self.feed.target().map(|heads| kept.missing(heads)),
             None => Some(Vec::new()),
         }

@@ -290,6 +290,11 @@ impl Residue {
         self.reschedule(context, |schedule, context| schedule.add(context, is_own));
     }
 
+    /// For an edit that has yet to be read in a log. That may be only after a restart.
+    pub fn expect<S: Store>(&mut self, context: &mut Context<S>) {
+        self.reschedule(context, |schedule, context| schedule.add(context, false));
+    }
+
     pub fn add_loser<S: Store>(&mut self, context: &mut Context<S>, echoes: &Echoes) {
         self.has_loser = true;
         self.unechoed = self.last_own.filter(|edit| !echoes.has_come_back(*edit)).or(self.unechoed);

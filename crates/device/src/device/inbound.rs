@@ -8,11 +8,12 @@ use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
-use tessellate_wire::log::{Heads, Run};
+use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::objection::Retained;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::shorthand::Short;
-use tessellate_wire::{GroupId, Malformed, NodeId, Refusal, Set, Shards, Topic};
+use tessellate_wire::{BoardId, GroupId, Malformed, NodeId, Refusal, Set, Shards, Topic};
 
 use super::Device;
 use crate::board::{Board, is_only_being_checked};
@@ -20,7 +21,6 @@ use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
 use crate::membership::Status;
 use crate::reading::mailbox::Mailbox;
-use crate::reading::subscriptions::Offered;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 
@@ -36,7 +36,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// `is_assembled` says that they came in parts.
-    pub(super) fn handle_messages(&mut self, connection: ConnectionId, encoded: &[u8], is_assembled: bool) {
+    fn handle_messages(&mut self, connection: ConnectionId, encoded: &[u8], is_assembled: bool) {
         for message in messages::<ToDevice>(encoded) {
             let context = &mut self.core.context;
             let Some(node) = context.link.node_of(connection).filter(|_| !self.has_failed) else { return };
@@ -73,7 +73,6 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
                 return context.emit(Event::Dismissed { node, refusal });
             }
-            let is_aside = self.aside.as_ref().is_some_and(|aside| aside.connection == connection);
             let reached = context.link.reachable().len();
             match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
@@ -99,7 +98,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Unheard(silent) => {
                     context.link.handle_unheard(connection, silent, context.clock.now)
                 }
-                ToDevice::Elsewhere { for_ms } if !is_aside => context.link.handle_elsewhere(
+                ToDevice::Elsewhere { for_ms } => context.link.handle_elsewhere(
                     connection,
                     Duration::from_millis(for_ms.into()),
                     context.clock.now,
@@ -107,7 +106,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::NoRoom { from_rank } => {
                     context.link.handle_no_room(connection, from_rank, context.clock.now)
                 }
-                ToDevice::Crowded if !is_aside && !context.link.is_session(connection) => {
+                ToDevice::Crowded if !context.link.is_session(connection) => {
                     context.link.handle_crowded_standby(connection, context.clock.now)
                 }
                 ToDevice::Took(took) if !context.link.is_session(connection) => {
@@ -116,17 +115,23 @@ impl<S: Store, D: Document> Device<S, D> {
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
                 ToDevice::Map(map) => context.follow_map(*map),
-                message if is_aside => self.hold_back(&message),
+                ToDevice::Bridged { board, epoch, runs } => {
+                    self.handle_bridged(connection, board, epoch, &runs)
+                }
+                ToDevice::Saved(proof) if !context.link.is_session(connection) => {
+                    self.outbox.handle_saved_copy(&mut self.core, proof)
+                }
+                ToDevice::Restart(shards) => {
+                    if context.link.handle_restart(connection, shards.clone(), context.clock.now) {
+                        self.restart(&shards);
+                    }
+                }
                 ToDevice::Witness(witness)
                     if !context.link.is_session(connection) && witness.relay == node.relay =>
                 {
                     self.outbox.handle_direct_witness(&mut self.core, &witness)
                 }
                 _ if !context.link.is_session(connection) => {}
-                ToDevice::Restart(shards) => {
-                    context.link.handle_restart(shards.clone(), context.clock.now);
-                    self.restart(&shards);
-                }
                 message => self.handle_message(message),
             }
             let Context { link, clock, .. } = &self.core.context;
@@ -179,8 +184,15 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.handle_challenge(connection, hello, context.clock.now);
     }
 
+    pub(super) fn begin_session(&mut self) {
+        let context = &mut self.core.context;
+        context.carrier.begin_session(&context.link);
+        self.shorthand = Default::default();
+        self.restart(&Shards::all());
+    }
+
     /// Nothing that was asked about these shards will be answered.
-    pub(super) fn restart(&mut self, shards: &Shards) {
+    fn restart(&mut self, shards: &Shards) {
         let (context, is_void) = (&mut self.core.context, |topic: &Topic| shards.contains(&topic.shard().0));
         context.carrier.restart(shards);
         context.held.retain(|(_, request)| !is_void(&request.topic()));
@@ -225,9 +237,8 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             None => self.mailboxes.get(&topic)?.is_resuming().then_some((topic, None)),
         };
-        let (mut single, mut dormant) =
+        let (single, dormant) =
             self.subscriptions.restart(&mut self.core.context, shards, is_handover, if_idle);
-        self.spare_subscriptions(&mut single, &mut dormant);
         single.into_iter().for_each(|topic| self.subscribe_if_due(topic));
         self.subscriptions.dormant.ask(&mut self.core.context, dormant);
     }
@@ -244,12 +255,12 @@ impl<S: Store, D: Document> Device<S, D> {
                         .into_iter()
                         .for_each(|it| it.feed.await_page(&mut core.context));
                 }
-                self.handle_heads(topic, epoch, heads, Offered { trimmed, snapshots, retained });
+                self.handle_heads(topic, epoch, heads, trimmed, snapshots, retained);
             }
             ToDevice::Unchanged(digests) => {
                 for digest in digests {
                     if let Some(((topic, epoch), heads)) = self.subscriptions.dormant.take_unchanged(digest) {
-                        self.handle_heads(topic, epoch, heads, Offered::default());
+                        self.handle_heads(topic, epoch, heads, Heads::new(), Records::default(), None);
                     }
                 }
             }
@@ -342,6 +353,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
             }
             ToDevice::Challenge { .. }
+            | ToDevice::Bridged { .. }
             | ToDevice::Release(_)
             | ToDevice::Unknown(_)
             | ToDevice::Charter(_)
@@ -359,7 +371,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Takes a page of a closed board.
-    pub(super) fn handle_peeked(&mut self, id: tessellate_wire::BoardId, runs: &[Run], has_more: bool) {
+    pub(super) fn handle_peeked(&mut self, id: BoardId, runs: &[Run], has_more: bool) {
         if self.news.handle_page(&mut self.core.context, self.core.id, id, runs, has_more) {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
@@ -386,11 +398,17 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn handle_heads(&mut self, topic: Topic, epoch: Option<u64>, heads: Heads, offered: Offered) {
+    fn handle_heads(
+        &mut self,
+        topic: Topic,
+        epoch: Option<u64>,
+        heads: Heads,
+        trimmed: Heads,
+        snapshots: Records,
+        retained: Option<Box<Retained>>,
+    ) {
         let core = &mut self.core;
         self.subscriptions.handle_heads(topic, &heads);
-        self.subscriptions.note_offered(topic, &offered);
-        let Offered { trimmed, snapshots, retained } = offered;
         core.context.link.note_answer();
         core.context.agenda.touch(topic);
         if let Topic::Group(group) = topic {
@@ -440,6 +458,16 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
             mailbox.handle_run(&mut self.core, run);
             self.note_mail(topic);
+        }
+    }
+
+    /// A later epoch may disallow some of the edits, and only the session brings that.
+    fn handle_bridged(&mut self, connection: ConnectionId, id: BoardId, epoch: u64, runs: &[Run]) {
+        let core = &mut self.core;
+        if let Some(board) = self.boards.get_mut(&id).filter(|_| core.epoch(id.group) >= Some(epoch)) {
+            board.handle_bridged(core, runs);
+            core.context.link.handle_bridged(connection, core.context.clock.now);
+            core.context.agenda.touch(Topic::Board(id));
         }
     }
 

@@ -8,7 +8,6 @@ mod clearing;
 mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod embargoes;
-mod false_alarms;
 pub(crate) mod import;
 mod inbound;
 pub(crate) mod ledger;
@@ -94,7 +93,6 @@ pub struct Device<S, D> {
     reported: Connectivity,
     /// The date of the last word from the relay in use, if that has a majority.
     in_touch_at: Option<u64>,
-    aside: Option<Box<false_alarms::Aside>>,
     has_failed: bool,
     /// On the device's own clock, which is behind the driver's by `stalled`.
     deadline: Option<Time>,
@@ -284,7 +282,6 @@ impl<S: Store, D: Document> Device<S, D> {
             undated_boards: Vec::new(),
             reported: Connectivity::Offline,
             in_touch_at: None,
-            aside: None,
             has_failed: false,
             stalled: Duration::ZERO,
         };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessellate_wire::bridge::MAX_BOARDS;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::parts::WHOLE_BYTES;
 use tessellate_wire::{BoardId, Clock, Time, Topic};
@@ -130,13 +131,15 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Returns whether a new session has begun.
     fn change_session(&mut self, now: Time) -> bool {
         let context = &mut self.core.context;
-        context.link.set_has_open_board(self.boards.keys().any(|board| !context.is_backstage(*board)));
+        let open = self.boards.keys().copied().filter(|board| !context.is_backstage(*board));
+        let mut open = open.map(Some).chain(std::iter::repeat(None));
+        let first: [_; MAX_BOARDS] = std::array::from_fn(|_| open.next().flatten());
+        context.link.set_open_boards(first.into_iter().flatten());
         let has_moved = context.link.advance(&context.config.federation, now, &mut context.rng);
         if has_moved {
             self.note_federation();
             self.begin_session();
         }
-        self.review_aside();
         // The app hears of a session before it hears that a board has synced in it.
         self.report_connectivity();
         has_moved

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod condensing;
+mod copies;
 mod edit_window;
 mod entry;
 mod fenced;
@@ -479,6 +480,9 @@ impl Outbox {
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);
+            }
+            if permit.may_seal {
+                queue.copy_to_standby(core);
             }
             queue.wake_for_next_stride(&mut core.context);
             queue.consult_if_unsigned(&mut core.context, &mut shared.opinion);

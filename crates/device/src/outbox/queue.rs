@@ -8,6 +8,7 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId, Time, Topic};
 
+use super::copies::Copied;
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
 use super::one_relay::Stride;
@@ -67,6 +68,7 @@ pub(super) struct Queue {
     pub entitled_until: u64,
     pub stride: Stride,
     pub doubt: Doubt,
+    pub copied: Option<Copied>,
     /// See [`super::Outbox::held`]. It is of this session.
     pub held: Heads,
     /// Entries before this index have been sent in this pass.
@@ -123,6 +125,7 @@ impl Queue {
             entitled_until: 0,
             stride: Stride::default(),
             doubt: Doubt::default(),
+            copied: None,
             held: Vec::new(),
             sent: 0,
             saved: 0,

@@ -21,25 +21,28 @@ use crate::rows::Table;
 type ProofRow = (SavedProof, Vec<Range<u64>>);
 
 impl Outbox {
-    pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) {
-        let Some(root) = proof.records.root().filter(|_| self.is_awaited(&proof)) else { return };
-        let receipts = std::mem::take(&mut proof.receipts);
-        let mut genuine = Vec::new();
-        for receipt in receipts.into_iter().take(tessellate_wire::ids::RELAYS) {
-            if receipt.statement.root == root
-                && self.is_genuine(&core.context.config.federation, &proof, &receipt)
-            {
-                genuine.push(receipt);
-            } else {
-                core.context.report(Trouble::Wrong);
-            }
+    pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, proof: SavedProof) {
+        core.context.link.end_bridging();
+        if !self.take_proof(core, proof) {
+            core.context.report(Trouble::Wrong);
         }
-        proof.receipts = genuine;
+    }
+
+    /// Returns `false` if it has a forged receipt.
+    pub(super) fn take_proof<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) -> bool {
+        let Some(root) = proof.records.root().filter(|_| self.is_awaited(&proof)) else { return true };
+        let mut receipts = std::mem::take(&mut proof.receipts);
+        receipts.truncate(tessellate_wire::ids::RELAYS);
+        let (count, federation) = (receipts.len(), &core.context.config.federation);
+        receipts.retain(|it| it.statement.root == root && self.is_genuine(federation, &proof, it));
+        let is_sound = receipts.len() == count;
+        proof.receipts = receipts;
         self.credit(core, &proof);
         if self.proofs.len() > 2 * self.awaited.len() + 4 {
             self.forget_settled_proofs();
         }
         self.proofs.entry(root).or_default().push(proof);
+        is_sound
     }
 
     pub fn handle_receipt<S: Store>(&mut self, core: &mut Core<S>, receipt: Receipt) {

@@ -36,12 +36,6 @@ impl DormantTopics {
         }
     }
 
-    pub fn take_answer(&mut self, topic: Topic) -> Option<Heads> {
-        let heads = self.answers.get(&topic).map(|(heads, _)| heads.clone());
-        self.forget(topic);
-        heads
-    }
-
     pub fn has_answer(&self, topic: Topic) -> bool {
         self.answers.contains_key(&topic)
     }

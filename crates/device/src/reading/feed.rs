@@ -123,14 +123,6 @@ impl Feed {
         self.is_subscribed() && !self.is_behind()
     }
 
-    /// What the relay's live records follow from, if the device is level with it and its logs are plain.
-    pub fn level_heads(&self) -> Option<Heads> {
-        let (target, heads) = (self.target.as_ref()?, self.cursor.heads());
-        let are_plain = target.iter().chain(&heads).all(|it| !is_mark(it) && !it.0.is_branch());
-        let is_level = self.is_caught_up() && !self.fetch.is_asked() && self.contradicted.is_empty();
-        (are_plain && is_level).then_some(heads)
-    }
-
     /// Whether the relay's log may not lead through a head that others have under its name. A contradiction suggests
     /// that only until the device has read so far again, unless the relay has two stories of it.
     pub fn may_tell_another_story(&self, log: LogId, head: Head) -> bool {

@@ -1,8 +1,7 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
 use tessellate_wire::device::{Interest, Opening, Request};
-use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::objection::Retained;
+use tessellate_wire::log::Heads;
 use tessellate_wire::{BoardId, Map, Refusal, Shards, Topic};
 
 use crate::Store;
@@ -26,18 +25,6 @@ struct Subscription {
     request: Option<Exchange>,
     /// Whether the relay has named its newest epoch in this session.
     knows_epoch: bool,
-    /// Whether the session that an alarm has put aside has answered it, and it has not changed since.
-    is_kept: bool,
-    /// For an open board.
-    offered: Option<Box<Offered>>,
-}
-
-/// What the answer to a subscription says about snapshots.
-#[derive(Clone, Default, PartialEq)]
-pub(crate) struct Offered {
-    pub trimmed: Heads,
-    pub snapshots: Records,
-    pub retained: Option<Box<Retained>>,
 }
 
 impl Subscriptions {
@@ -70,31 +57,6 @@ impl Subscriptions {
         self.by_topic.iter().filter(|(_, one)| !one.is_live).filter_map(|(topic, _)| topic.board())
     }
 
-    /// The session is put aside. Returns its topics.
-    pub fn keep(&mut self) -> Vec<Topic> {
-        self.by_topic.values_mut().for_each(|one| one.is_kept = one.request.is_none() && one.knows_epoch);
-        self.by_topic.keys().copied().collect()
-    }
-
-    pub fn is_kept(&self, topic: Topic) -> bool {
-        self.by_topic.get(&topic).is_some_and(|one| one.is_kept)
-    }
-
-    /// The device has the answer at hand, and so sends no request.
-    pub fn spare(&mut self, topic: Topic) {
-        self.by_topic.get_mut(&topic).into_iter().for_each(|one| one.request = None);
-    }
-
-    pub fn note_offered(&mut self, topic: Topic, offered: &Offered) {
-        if let Some(one) = self.by_topic.get_mut(&topic) {
-            one.offered = (one.is_live && *offered != Offered::default()).then(|| Box::new(offered.clone()));
-        }
-    }
-
-    pub fn offered(&self, topic: Topic) -> Offered {
-        self.by_topic.get(&topic).and_then(|one| one.offered.as_deref()).cloned().unwrap_or_default()
-    }
-
     /// Returns the topics to subscribe to one by one, open boards first, and the dormant ones. `if_idle` passes those
     /// in which nothing is under way.
     pub fn restart<S: Store>(
@@ -116,8 +78,7 @@ impl Subscriptions {
                 context.agenda.touch(topic);
                 dormant.push(idle);
             } else {
-                let is_kept = subscription.is_kept;
-                self.change(context, topic, |subscription| subscription.is_kept = is_kept);
+                self.renew(context, topic);
                 others.push(topic);
             }
         }
@@ -182,7 +143,6 @@ impl Subscriptions {
         self.dormant.forget(topic);
         let was_subscribed = self.contains(topic);
         let subscription = self.by_topic.entry(topic).or_default();
-        subscription.is_kept = false;
         change(subscription);
         subscription.request = Some(Exchange::default());
         context.agenda.touch(topic);

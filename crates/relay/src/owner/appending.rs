@@ -66,6 +66,7 @@ impl<S: Store> Owner<S> {
         self.shared.count_usage(topic, usage);
         // These can lead to a new epoch. It is acted on at once, so its removed readers do not get the records.
         self.read_appended(&appended);
+        self.bridges.note(topic, run, self.shared.cx.now());
         self.shared.audiences.deliver(&appended, author, self.shared.cx.now());
     }
 

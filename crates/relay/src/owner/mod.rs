@@ -97,6 +97,7 @@ pub struct Owner<S> {
     waiting: WaitingRoom,
     fetching: Fetching,
     backfill: Backfill,
+    bridges: serving::bridges::Bridges,
     peer_reads: PeerReads,
     witnesses: Unsigned,
     prompted: Prompted,
@@ -164,6 +165,7 @@ impl<S: Store> Owner<S> {
             waiting: WaitingRoom::default(),
             fetching: Fetching::default(),
             backfill: Backfill::default(),
+            bridges: Default::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
             prompted: Prompted::default(),
@@ -299,6 +301,8 @@ impl<S: Store> Owner<S> {
             | PeerMessage::Unlinked { .. }
             | PeerMessage::Watch
             | PeerMessage::Pulse
+            | PeerMessage::WatchFor(_)
+            | PeerMessage::Lapse { .. }
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. }
             | PeerMessage::Admitted { .. }
@@ -427,6 +431,7 @@ impl<S: Store> Owner<S> {
             self.follower.ask_up_to_now();
         }
         self.shared.audiences.links.keep_alive(&self.shared.cx);
+        self.bridges.tick(now);
         self.shared.audiences.forget_ended_links();
         self.shared.note_last_sent();
         self.tend_waiting();

@@ -119,3 +119,10 @@ pub const ON_DEVICES_DISK_AFTER: Duration = Duration::from_secs(300);
 pub const LAST_SENT_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A peer may be prompted again to copy a board. Devices wait longer than this before they ask again.
 pub const PROMPT_EVERY: Duration = Duration::from_millis(100);
+/// After a record came: a bridge that begins no longer brings it. That is time for it to reach the node that stalls,
+/// and for that node to be missed here.
+pub const BRIDGED_BACK: Duration = Duration::from_millis(400);
+/// After a bridged viewer has subscribed: it has had its first page, and is no longer bridged.
+pub const BRIDGED_AFTER_SUBSCRIBING: Duration = Duration::from_millis(400);
+/// A gateway has not ended a bridge: it ends here.
+pub const BRIDGE_LAPSES: Duration = Duration::from_secs(5);

@@ -75,6 +75,14 @@ impl Removals {
                 Place::Node(node),
                 Place::Device(device),
             ) => runs.iter().for_each(|run| self.see_handed(node, device, topic, run, epochs, liars)),
+            (
+                Message::ToDevice(ToDevice::Bridged { board, runs, .. }),
+                Place::Node(node),
+                Place::Device(device),
+            ) => {
+                let topic = &Topic::Board(*board);
+                runs.iter().for_each(|run| self.see_handed(node, device, topic, run, epochs, liars))
+            }
             _ => {}
         }
     }
@@ -88,6 +96,7 @@ impl Removals {
         let (topic, runs) = match message {
             ToDevice::Run { topic, run } => (topic, std::slice::from_ref(run)),
             ToDevice::Page { topic, runs, .. } => (topic, &runs[..]),
+            ToDevice::Bridged { board, runs, .. } => (&Topic::Board(*board), &runs[..]),
             _ => return,
         };
         if !liars.contains(gateway.relay) && !liars.contains(self.servers.owner(gateway, device, topic).relay)

@@ -5,13 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Event;
-use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{ToDevice, ToRelay};
-use tessellate_wire::{Features, GroupId, NodeId, RelayId};
+use tessellate_wire::{GroupId, NodeId, RelayId};
 
 use crate::office::Fault;
-use crate::{await_key, count_events, cut_from_peers, meter, relay_of, subscribed_by};
+use crate::{await_key, count_events, cut_from_peers, meter, relay_of};
 
 /// In Washington and Frankfurt, each with a standby at the other's relay. Their board has long been open and untouched.
 pub fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
@@ -30,8 +29,8 @@ pub fn time_to_see(world: &mut World, author: Dev, viewer: Dev, group: GroupId) 
     world.now() - began
 }
 
-fn count_moves(world: &mut World) -> Rc<Cell<usize>> {
-    meter(world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)))
+pub fn count_moves(world: &mut World) -> Rc<Cell<usize>> {
+    world.meter_or_none(|packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)))
 }
 
 fn owner(world: &World, seat: usize, group: GroupId) -> NodeId {
@@ -79,7 +78,7 @@ fn a_paused_owner_is_left_as_soon_as_a_stand_in_has_answered() {
 }
 
 #[test]
-fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_is_believed_once() {
+fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_moves_nobody() {
     let (mut world, [ann, bob], group) = pair(Setup::new(2));
     let moves = count_moves(&mut world);
     world.tamper(move |packet| match packet.message {
@@ -98,7 +97,7 @@ fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_is_believed_o
         }
         world.run_for(ms(200));
     }
-    assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 2));
+    assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 0));
 }
 
 #[test]
@@ -111,13 +110,13 @@ fn a_false_alarm_in_the_middle_of_an_upload_spoils_nothing() {
     world.run_for(ms(700));
     cry_wolf(&mut world, ann, group);
     assert!(world.run_within(Duration::from_secs(5), |world| world.board(bob, group).contains_key("large")));
-    assert_eq!((moves.get(), world.take_traffic(ann).dials), (2, 0));
+    assert_eq!((moves.get(), world.take_traffic(ann).dials), (0, 0));
     world.settle();
 }
 
 /// As on a machine that has far more to do than it has processors for.
 #[test]
-fn relays_that_keep_stuttering_move_a_device_ever_more_rarely() {
+fn relays_that_keep_stuttering_move_no_device() {
     let (mut world, [ann, bob], group) = pair(Setup::new(4));
     let moves = count_moves(&mut world);
     for step in 0..400 {
@@ -128,7 +127,7 @@ fn relays_that_keep_stuttering_move_a_device_ever_more_rarely() {
         world.resume(stuttering);
         world.run_for(ms(200));
     }
-    assert!((1..=12).contains(&moves.get()), "{} moves", moves.get());
+    assert_eq!(moves.get(), 0);
 }
 
 #[test]
@@ -173,15 +172,8 @@ fn a_viewer_whose_gateway_is_watched_does_not_ping_in_every_lull() {
     assert!(time_to_see(&mut world, bob, ann, group) < Duration::from_secs(17));
 }
 
-/// The topics that Ann subscribes to at this relay from now on.
-fn count_subscriptions(world: &mut World, ann: Dev, seat: usize) -> Rc<Cell<usize>> {
-    world.meter_or_none(move |packet| {
-        subscribed_by(packet, ann).filter(|_| packet.to.relay() == Some(relay(seat))).count()
-    })
-}
-
 /// With a second group, whose board only Bob has open.
-fn pair_in_many_groups(setup: Setup) -> (World, [Dev; 2], [GroupId; 2]) {
+pub fn pair_in_many_groups(setup: Setup) -> (World, [Dev; 2], [GroupId; 2]) {
     let (mut world, [ann, bob], open) = pair(setup);
     let closed = world.group_of(bob, &[ann]);
     world.close(ann, closed);
@@ -191,99 +183,11 @@ fn pair_in_many_groups(setup: Setup) -> (World, [Dev; 2], [GroupId; 2]) {
 }
 
 #[test]
-fn a_false_alarm_costs_no_subscription_at_the_relay_that_was_slow() {
-    for (seed, stall_ms) in (0..).zip([330, 400, 470, 540]) {
-        let setup = Setup { owners: [1 + seed as usize % 2 * 2; 5], ..Setup::new(seed) };
-        let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(setup);
-        time_to_see(&mut world, bob, ann, open);
-        world.run_for(ms(1000));
-        let moves = meter(&mut world, move |packet| {
-            usize::from(packet.from == ann.into() && packet.message == Message::ToRelay(ToRelay::Hurry))
-        });
-        let [at_own, at_standby] = [0, 1].map(|seat| count_subscriptions(&mut world, ann, seat));
-        let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
-        let news = count_events(&world, ann, is_news);
-
-        world.pause(relay(0));
-        world.set(bob, closed, "meanwhile", "1");
-        for step in 0..10 {
-            world.set(bob, open, &format!("during {step}"), "1");
-            world.run_for(ms(stall_ms / 10));
-        }
-        world.resume(relay(0));
-        for _ in 0..10 {
-            assert!(time_to_see(&mut world, bob, ann, open) < ms(250));
-        }
-        world.run_for(Duration::from_secs(3));
-        assert_eq!((moves.get(), at_own.get(), at_standby.get()), (2, 0, 1), "after {stall_ms} ms");
-        assert_eq!(count_events(&world, ann, is_news), news + 1);
-        assert!(world.device(ann).board_status(open.first_board()).is_synced);
-        assert!(time_to_see(&mut world, ann, bob, open) < ms(150));
-        world.settle();
-    }
-}
-
-#[test]
-fn a_device_that_stays_with_its_standby_takes_its_closed_boards_along() {
+fn a_device_that_moves_to_its_standby_takes_its_closed_boards_along() {
     let (mut world, [ann, bob], [_, closed]) = pair_in_many_groups(Setup::new(7));
     let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
     let news = count_events(&world, ann, is_news);
     world.pause(relay(0));
     world.set(bob, closed, "meanwhile", "1");
     assert!(world.run_within(ms(1200), |world| count_events(world, ann, is_news) > news));
-}
-
-#[test]
-fn boards_that_are_opened_or_closed_during_a_false_alarm_are_so_afterwards() {
-    let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(8));
-    world.pause(relay(0));
-    world.run_until("she has moved", |world| relay_of(world, ann) == Some(relay(1)));
-    world.close(ann, open);
-    world.open(ann, closed);
-    world.run_for(ms(150));
-    world.resume(relay(0));
-    assert!(world.run_within(ms(200), |world| relay_of(world, ann) == Some(relay(0))));
-    world.run_for(ms(500));
-    let records = meter(&mut world, move |packet| {
-        usize::from(matches!(crate::message_to(packet, ann), Some(ToDevice::Run { .. } | ToDevice::Short(_))))
-    });
-    world.set(bob, open, "unwanted", "1");
-    assert!(time_to_see(&mut world, bob, ann, closed) < ms(150));
-    assert_eq!(records.get(), 1);
-    world.settle();
-}
-
-#[test]
-fn a_removal_that_is_committed_during_a_false_alarm_is_not_missed() {
-    for seed in 0..4 {
-        let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(seed));
-        world.change(bob, closed, Change::Remove { user: world.user(ann) });
-        world.run_for(ms(60 * seed));
-        world.pause(relay(0));
-        world.run_for(ms(500));
-        world.resume(relay(0));
-        assert!(world.run_within(Duration::from_secs(3), |world| !world.is_member(ann, closed)));
-        assert!(time_to_see(&mut world, bob, ann, open) < ms(250));
-        world.settle();
-    }
-}
-
-/// Release 0.7 drops the subscriptions.
-#[test]
-fn after_a_false_alarm_a_device_subscribes_again_at_a_gateway_that_keeps_nothing() {
-    let (mut world, [ann, bob], group) = pair(Setup::new(9));
-    world.tamper(|packet| {
-        if let Message::ToDevice(ToDevice::Release(release)) = &mut packet.message {
-            release.features = Features::SAFEGUARDS;
-        }
-        assert_ne!(packet.message, Message::ToRelay(ToRelay::Warned));
-        Fate::Deliver
-    });
-    world.reset_connections(ann);
-    world.run_for(Duration::from_secs(40));
-    let subscriptions = count_subscriptions(&mut world, ann, 0);
-    cry_wolf(&mut world, ann, group);
-    assert!(time_to_see(&mut world, bob, ann, group) < ms(150));
-    world.run_for(ms(500));
-    assert_eq!((relay_of(&world, ann), subscriptions.get()), (Some(relay(0)), 3));
 }

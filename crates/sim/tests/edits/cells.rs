@@ -115,9 +115,7 @@ fn a_standby_that_cannot_follow_needs_no_trunk_and_still_notices_that_the_relay_
     }
 }
 
-/// A known issue: a standby watches only a gateway of its own cell.
 #[test]
-#[should_panic(expected = "the frozen gateway is noticed late")]
 fn a_standby_in_another_cell_notices_as_soon_that_only_the_gateway_has_frozen() {
     let (mut world, [ann, bob], [first, second]) = two_cells(four_cells(1));
     (1..5).for_each(|seat| world.cut(ann, owner(&world, seat, second)));

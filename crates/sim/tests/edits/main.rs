@@ -6,6 +6,7 @@ mod at_scale;
 mod at_the_limits;
 mod backing_off;
 mod blobs;
+mod bridging;
 mod buckets;
 mod busy_relays;
 mod catching_up;
@@ -180,7 +181,7 @@ fn cut_from_peers(world: &mut World, relay: RelayId) {
 /// Devices then stay at a relay that is cut off until it says so itself, and carry none of its records elsewhere.
 fn mute_warnings(world: &mut World) {
     world.tamper(|packet| match packet.message {
-        Message::ToDevice(ToDevice::Unheard(_)) => Fate::Drop,
+        Message::ToDevice(ToDevice::Unheard(_) | ToDevice::Bridged { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
 }

@@ -46,7 +46,7 @@ struct Merged {
     overlaps: bool,
     record: Bytes,
     digest: Hash,
-    /// Where it was last read. `None` if that log has turned out to tell another story.
+    /// Where it was last read. `None` if it was bridged, or that log has turned out to tell another story.
     place: Option<Place>,
     lost_in: Option<u64>,
 }
@@ -75,6 +75,10 @@ impl Kept {
 
     pub fn has_orphans(&self) -> bool {
         !self.orphans.is_empty()
+    }
+
+    pub fn count_orphans(&self) -> usize {
+        self.orphans.len()
     }
 
     pub fn has_stream(&self, stream: StreamKey) -> bool {
@@ -130,14 +134,15 @@ impl Kept {
         self.records.iter().rev().take(1024).any(|merged| merged.digest == *digest)
     }
 
-    /// A record that was merged earlier may have been delivered again.
-    pub fn relocate(&mut self, arrival: &Arrival) {
-        if self.has_orphans()
-            && let Some(serial) = self.orphans.remove(&arrival.digest)
-            && let Ok(index) = self.records.binary_search_by_key(&serial, |merged| merged.serial)
-        {
-            self.records[index].place = Some(arrival.place);
+    /// Returns whether an orphan has been delivered.
+    pub fn relocate(&mut self, arrival: &Arrival) -> bool {
+        let Some(serial) = self.has_orphans().then(|| self.orphans.remove(&arrival.digest)).flatten() else {
+            return false;
+        };
+        if let Ok(index) = self.records.binary_search_by_key(&serial, |merged| merged.serial) {
+            self.are_rows_outdated |= self.records[index].place.replace(arrival.place).is_none();
         }
+        true
     }
 
     pub fn handle_retreat(&mut self, cursor: &Cursor, has_conflicted: bool) {
@@ -218,7 +223,7 @@ impl Kept {
         self.retain_exactly(|merged, _| !digests.contains(&merged.digest));
     }
 
-    fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>, sequence: u64) {
+    pub fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>, sequence: u64) {
         if !place.is_some_and(|place| cursor.has_read(place)) {
             self.orphans.insert(digest, self.next_serial);
         }

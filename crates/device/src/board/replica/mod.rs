@@ -22,14 +22,14 @@ use self::assembly::Assemblies;
 pub(super) use self::assembly::Fragments;
 pub(super) use self::endings::Ending;
 use self::endings::Endings;
-use self::opening::{Effect, Opened};
+use self::opening::{Effect, Opened, unless_malformed};
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
 use super::snapshot::{Stance, parse_notice};
 use crate::context::{Core, Errand};
 use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
-use crate::sealing::{edits_of, parse_authored};
+use crate::sealing::{Payload, edits_of, parse_authored};
 use crate::{EditId, Edits, Store};
 
 pub(super) type StreamKey = (DeviceId, StreamId);
@@ -56,6 +56,8 @@ pub(super) struct Replica {
     pub recallable: Map<StreamKey, u64>,
     /// Records whose numbers are merged for good, until they are sifted. That happens before their places are stored as read.
     pub repeats: Vec<Arrival>,
+    /// How many records have begun to wait that are merged already, and so show no gap.
+    pub new_copies: usize,
     /// Some of those also wait, and would hold up a snapshot.
     pub is_sifting_due: bool,
     /// The digests of the waiting records that sifting has found to be new.
@@ -145,6 +147,7 @@ impl Replica {
             hearsay: Vec::new(),
             recallable: Map::default(),
             repeats: Vec::new(),
+            new_copies: 0,
             is_sifting_due: false,
             rivals: Set::default(),
             confirmed_snapshots: Vec::new(),
@@ -305,7 +308,9 @@ impl Replica {
                     }
                     Authority::Holds | Authority::LostIn(_) => {}
                 }
+                let waiting = self.pending.waiting.len();
                 self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
+                self.new_copies += if is_known { self.pending.waiting.len() - waiting } else { 0 };
             }
             Record::Authored(record) if record.header.kind == Kind::Snapshot => {
                 self.note_notice(core, &arrival.record)
@@ -319,6 +324,29 @@ impl Replica {
             }
         }
         None
+    }
+
+    /// Takes a writer's plain update if it is next in its stream. Returns its edits, its epoch and the update.
+    pub fn accept_bridged<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        record: &[u8],
+    ) -> Option<(Edits, u64, Bytes)> {
+        let (record, edits) = parse_edit(record)?;
+        let (stream, header) = (stream_of(&edits), record.header);
+        let is_next =
+            header.kind == Kind::Edit && stream.0 != core.id && header.sequence == self.next(&stream);
+        if !is_next
+            || self.authority(core, &header) != Authority::Holds
+            || !record.is_signed_for(&Topic::Board(self.board))
+        {
+            return None;
+        }
+        let key = core.content_key(self.board.group, header.epoch)?;
+        let Payload::Update(update) = self.payload(&record, &key)? else { return None };
+        self.recallable.entry(stream).or_insert(header.sequence);
+        self.advance_stream(stream, edits.sequences().end);
+        Some((edits, header.epoch, unless_malformed(update)))
     }
 
     /// Whether these edits are merged, and will stay so.

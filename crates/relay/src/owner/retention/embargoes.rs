@@ -96,7 +96,7 @@ impl<S: Store> Shared<S> {
     }
 
     /// The device's user, if the board is kept from it. Its seat says who that is, since any user can certify any device.
-    pub(super) fn embargoed_user(&mut self, device: DeviceId, board: BoardId) -> Option<UserId> {
+    pub(in crate::owner) fn embargoed_user(&mut self, device: DeviceId, board: BoardId) -> Option<UserId> {
         let embargoes = self.embargoes_on(board);
         let oldest = embargoes.iter().map(|embargo| embargo.joined).min()?;
         let user = self.with_epochs(|epochs, host| {

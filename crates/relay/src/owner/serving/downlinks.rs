@@ -125,7 +125,9 @@ impl Downlinks {
 
     pub fn send(&mut self, link: LinkNumber, message: Down) {
         let bytes = match &message {
-            Down::Reply { message, .. } | Down::Page { message, .. } => message.len(),
+            Down::Reply { message, .. } | Down::Page { message, .. } | Down::Bridged { message, .. } => {
+                message.len()
+            }
             Down::FanOut { message, for_author, .. } => {
                 message.len() + for_author.as_ref().map_or(0, Bytes::len)
             }
@@ -142,7 +144,7 @@ impl Downlinks {
         } else if link == LinkNumber::LOCAL {
             self.local.push(message);
         } else if let Some((_, end)) = self.links.get_mut(&link) {
-            end.is_urgent |= matches!(message, Down::FanOut { pace: Pace::Soon, .. });
+            end.is_urgent |= matches!(message, Down::FanOut { pace: Pace::Soon, .. } | Down::Bridged { .. });
             end.push(message, bytes);
         }
     }

@@ -2,6 +2,7 @@
 
 pub mod audiences;
 pub mod backfill;
+pub mod bridges;
 mod cursors;
 mod directory_fold;
 mod dormant;

@@ -60,6 +60,8 @@ impl<S: Store> Owner<S> {
                 }
             }
             Up::Rest => self.shared.audiences.links.rest(link),
+            Up::Bridge { late, viewers } => self.bridges.add(link, late, viewers, self.shared.cx.now()),
+            Up::Unbridge { late } => self.bridges.end(link, late),
             Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
@@ -273,6 +275,7 @@ impl<S: Store> Owner<S> {
             );
             if is_live {
                 self.shared.audiences.note_served(&topic, self.shared.cx.now());
+                self.bridges.note_subscribed(&topic, caller.device, self.shared.cx.now());
             }
             let snapshots = self.shared.notices_for(caller.device, topic);
             let trimmed = self.shared.trimmed_for(caller.device, topic);
