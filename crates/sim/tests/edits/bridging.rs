@@ -12,7 +12,7 @@ use tessellate_wire::{Features, GroupId};
 
 use crate::alarms::{count_moves, pair, pair_in_many_groups, time_to_see};
 use crate::cells::{gateway_of, owner};
-use crate::{add_member, count_events, message_to, relay_of, request_from, subscribed_by};
+use crate::{count_events, message_to, relay_of, request_from, subscribed_by};
 
 /// Ann and Cy in Washington, whose standbys are with Bob in Frankfurt.
 fn trio(setup: Setup) -> (World, [Dev; 3], GroupId) {
@@ -98,7 +98,7 @@ fn the_first_edit_of_a_quiet_board_is_shown_and_saved_during_a_stall() {
         world.pause(relay(0));
         world.run_for(ms(after_ms));
         assert!(time_to_see(&mut world, ann, cy, group) < ms(320));
-        let is_saved = |world: &World| world.device(ann).board_status(group.first_board()).unsaved_edits == 0;
+        let is_saved = |world: &mut World| world.device(ann).board_status(group.first_board()).unsaved == 0;
         assert!(world.run_within(ms(200), is_saved));
         assert_eq!(relay_of(&world, ann), Some(relay(0)));
         world.resume(relay(0));
