@@ -311,6 +311,12 @@ impl Gateway {
                 self.standbys.insert(cx, &mut self.sessions, &mut self.pulses, id, wish);
                 self.join_bridges(cx, id, in_use);
             }
+            (Stage::Ready { .. }, ToRelay::Warned) => {
+                session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
+                if pulses::is_alone(cx) {
+                    self.answer(cx, id, &ToDevice::Reachable([cx.id.relay].into_iter().collect()));
+                }
+            }
             (Stage::Ready { .. }, ToRelay::Hurry) => {
                 session.sends_copies = false;
                 self.standbys.note_moved(&mut self.pulses, id, cx.now());

@@ -9,7 +9,7 @@ use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{LONGEST_BRIDGE, PULSE, WATCH_LASTS};
+use super::timers::{ALONE_AFTER, LONGEST_BRIDGE, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
@@ -165,6 +165,12 @@ impl Pulses {
             watched.set_lapse(cx, node, lapse, &mut self.changes);
         }
     }
+}
+
+/// Whether every peer has missed two heartbeats. That suffices once another relay says that it misses this node.
+pub fn is_alone(cx: &Context) -> bool {
+    let up = cx.peers.iter().filter(|(_, peer)| peer.is_up);
+    up.map(|(_, peer)| peer.unheard_for(cx.now())).min() > Some(ALONE_AFTER)
 }
 
 /// This relay's node in that one's cell, unless this is in it too.

@@ -4,6 +4,7 @@
 //! wait for the answer. The standby [bridges](super::bridging) that time.
 
 use tessellate_wire::chooser::Condition;
+use tessellate_wire::device::ToRelay;
 use tessellate_wire::{Federation, NodeId, Rng, Time};
 
 use super::Link;
@@ -15,7 +16,9 @@ impl Link {
     pub fn handle_unheard(&mut self, id: ConnectionId, silent: NodeId, now: Time) {
         let standby = self.standby.as_mut().filter(|one| one.id == id && one.watches == Some(silent));
         if let Some((session, standby)) = self.session.as_mut().zip(standby) {
-            session.suspected_at = Some(now);
+            session.is_suspected = true;
+            session.connection.ping_unless_awaited(now);
+            session.connection.send(&ToRelay::Warned, &mut self.outputs);
             if !is_fit(standby, &self.relays, now) {
                 // It must then answer a ping, and the session must not.
                 standby.ask_anew(now);
@@ -38,8 +41,7 @@ impl Link {
 
     /// Returns whether the standby has become the session.
     pub(super) fn fail_over(&mut self, federation: &Federation, now: Time, rng: &mut Rng) -> bool {
-        let is_gone =
-            self.session.as_ref().is_none_or(|it| it.suspected_at.is_some() && self.is_overdue(now));
+        let is_gone = self.session.as_ref().is_none_or(|it| it.is_suspected && self.is_overdue(now));
         let Some(mut standby) = self.standby.take_if(|standby| is_gone && is_fit(standby, &self.relays, now))
         else {
             return false;

@@ -9,7 +9,8 @@ use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Shards, Time};
 use super::Link;
 use super::connection::{Connection, Stage};
 use super::timers::{
-    CALM_AFTER, CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN, Slowest, WORD_HOLDS_FOR,
+    CALM_AFTER, CROWD_SPREAD, GIVE_UP_AFTER, RETURN_SPREAD, SETTLE_IN, SLACK, STEP_WITHIN, Slowest,
+    WORD_HOLDS_FOR,
 };
 use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
@@ -18,7 +19,7 @@ impl Link {
     /// A step of a handshake, or any bytes after it.
     pub fn handle_progress(&mut self, id: ConnectionId, now: Time) {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
-            (session.asked_at, session.suspected_at) = (None, None);
+            (session.asked_at, session.is_suspected) = (None, false);
         }
         if self.candidates.iter().any(|one| one.id == id && one.stage == Stage::Dialled) {
             self.backoff.note_reached();
@@ -212,7 +213,8 @@ impl Link {
         if self.session.as_ref().is_some_and(|session| session.crowded_at.is_some())
             && own.others().any(|relay| is_back(relay) && is_better(relay))
         {
-            self.calm_at = self.calm_at.max(now + up_to(CROWD_SPREAD, rng));
+            let spread = if self.was_in_use(now) { RETURN_SPREAD } else { CROWD_SPREAD };
+            self.calm_at = self.calm_at.max(now + up_to(spread, rng));
         }
         let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));
         word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);

@@ -333,9 +333,9 @@ impl Link {
         let is_admitted = word.is_some() && pinged_at > session.began;
         let is_queued = (!is_admitted || session.is_crowded(now)) && !self.was_in_use(now);
         let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
-        let wait = match session.suspected_at {
-            Some(_) => session.connection.round_trip * 2 + SLACK / 4,
-            None => self.round_trip(now) * 3 / 2 + SLACK,
+        let wait = match session.is_suspected {
+            true => session.connection.round_trip * 2 + SLACK / 4,
+            false => self.round_trip(now) * 3 / 2 + SLACK,
         };
         Some(session.connection.silent_since()? + wait + admission)
     }
@@ -432,10 +432,12 @@ impl Link {
                 self.gateways.shunned.note_busy(node, now, rng);
             }
             self.lost = (was_overdue || old.is_stuck(now)).then_some((node.relay, now));
+            // One that is only busy is soon well again, and the way back then needs no handshake.
+            let is_sound = !was_overdue && !old.is_stuck(now) && !old.is_wrong(now);
             if standby.is_none()
                 && node.relay != relay
-                && !was_overdue
-                && old.condition(now) == Condition::Ready
+                && is_sound
+                && old.connection.reach() == Condition::Ready
             {
                 standby = Some(old.connection);
             } else {

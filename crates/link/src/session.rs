@@ -32,8 +32,8 @@ pub(super) struct Session {
     /// The first request since anything was heard.
     pub asked_at: Option<Time>,
     pub wants_ping: bool,
-    /// When another relay said that it misses this one, unless it has been heard since.
-    pub suspected_at: Option<Time>,
+    /// Another relay has said that it misses this one, and it has not been heard since.
+    pub is_suspected: bool,
     /// When it last said that it has a queue.
     pub crowded_at: Option<Time>,
     /// The next pong decides whether that was because the relay is busy.
@@ -63,7 +63,7 @@ impl Session {
             began: now,
             asked_at: None,
             wants_ping: false,
-            suspected_at: None,
+            is_suspected: false,
             crowded_at: None,
             was_slow: false,
             is_answered: false,
@@ -132,6 +132,6 @@ impl Session {
         let wants_ping = self.wants_ping || pinged_at + GIVE_UP_AFTER < self.wrong_until;
         let asked =
             self.asked_at.map(|at| at + PING_AFTER).into_iter().chain(wants_ping.then_some(pinged_at));
-        asked.map(|at| at.max(pinged_at + gap)).chain(self.suspected_at).fold(quiet.min(routine), Time::min)
+        asked.map(|at| at.max(pinged_at + gap)).fold(quiet.min(routine), Time::min)
     }
 }

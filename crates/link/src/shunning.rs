@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
-use super::timers::{FIRST_SHUN, LONGEST_SHUN, SETTLE_IN, SHUN_REMEMBERED};
+use super::timers::{BUSY_REMEMBERED, FIRST_SHUN, LONGEST_SHUN, SETTLE_IN, SHUN_REMEMBERED};
 use crate::agenda::{doubled, jittered};
 
 #[derive(Default)]
@@ -58,8 +58,9 @@ impl Shunned {
     pub fn note_busy(&mut self, node: NodeId, now: Time, rng: &mut Rng) {
         self.change(node, now, |shun| {
             if shun.busy_until <= now {
-                shun.busy_until = now + jittered(doubled(FIRST_SHUN, shun.times_busy), rng);
-                shun.times_busy = shun.times_busy.saturating_add(1);
+                let earlier = if now - shun.busy_until < BUSY_REMEMBERED { shun.times_busy } else { 0 };
+                shun.busy_until = now + jittered(FIRST_SHUN * (1 << earlier), rng);
+                shun.times_busy = (earlier + 1).min(5);
             }
         });
     }

@@ -38,12 +38,16 @@ pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
 pub const CROWD_SPREAD: Duration = Duration::from_secs(25);
+/// The same for the way home of a device that is in use, whose every edit takes the detour until then.
+pub const RETURN_SPREAD: Duration = Duration::from_secs(4);
 /// After a standby's relay said that it lacks room: the device may stand by there again.
 pub const SPREAD_FOR: Duration = Duration::from_secs(3600);
 /// After a node was found busy: the device may go back to it. It doubles each time.
-pub const FIRST_SHUN: Duration = Duration::from_secs(4);
+pub const FIRST_SHUN: Duration = Duration::from_secs(2);
 /// After a node has sent the device away, whatever time it named: the same.
 pub const LONGEST_SHUN: Duration = Duration::from_secs(60);
+/// After a node was last avoided as busy: its next fit counts as its first.
+pub const BUSY_REMEMBERED: Duration = Duration::from_secs(15);
 /// After a node was last shunned: it starts afresh.
 pub const SHUN_REMEMBERED: Duration = Duration::from_secs(300);
 /// An edit has been unsaved for this much longer than the round trips explain: it is copied to the standby.

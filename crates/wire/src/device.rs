@@ -59,6 +59,9 @@ pub enum ToRelay {
         #[serde(default)]
         boards: Vec<BoardId>,
     },
+    /// The device's standby misses this gateway. If that hears from no other relay, it says so in a
+    /// [`ToDevice::Reachable`], sooner than it would unasked.
+    Warned,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -63,6 +63,7 @@ fn a_device_does_not_go_back_to_a_relay_that_has_lost_its_peers() {
             let took = time_to_see(&mut world, bob, ann, group);
             assert!(took < ms(450), "{took:?} with seed {seed}");
         }
+        world.run_for(ms(2000));
         assert_eq!(moves.get(), 1);
     }
 }
@@ -89,6 +90,7 @@ fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_moves_nobody(
         }
         _ => Fate::Deliver,
     });
+    world.allow_idle_tamper();
     for _ in 0..100 {
         cry_wolf(&mut world, ann, group);
         for (author, viewer) in [(bob, ann), (ann, bob)] {

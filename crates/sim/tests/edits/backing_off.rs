@@ -212,9 +212,32 @@ fn a_long_backoff_at_one_of_two_relays_does_not_delay_the_move_to_the_other() {
 
 #[test]
 fn a_device_that_is_sent_elsewhere_gets_a_standby_at_a_third_relay() {
-    let (mut world, [ann, _], group) = pair(Setup::new(8));
+    let (mut world, [ann, bob], group) = pair(Setup::new(8));
     tell(&mut world, ann, ToDevice::Elsewhere { for_ms: 60_000 });
     type_for(&mut world, ann, group, 32);
     world.pause(relay(1));
-    assert!(world.run_within(ms(450), |world| relay_of(world, ann).is_some_and(|it| it.index() > 1)));
+    assert!(time_to_see(&mut world, bob, ann, group) < ms(450));
+    assert!(world.run_within(ms(750), |world| relay_of(world, ann).is_some_and(|it| it.index() > 1)));
+}
+
+#[test]
+fn after_each_short_fit_of_its_node_a_device_is_home_within_seconds_and_with_no_handshake() {
+    let (mut world, [ann, _], group) = pair(Setup { owners: [2; 5], ..Setup::new(9) });
+    let dials = record_dials(&mut world, ann);
+    for is_told in [true, false].repeat(4) {
+        type_for(&mut world, ann, group, 25);
+        if is_told {
+            tell(&mut world, ann, ToDevice::Elsewhere { for_ms: 2000 });
+        } else {
+            world.pause(relay(0));
+        }
+        type_for(&mut world, ann, group, 2);
+        assert_eq!(relay_of(&world, ann), Some(relay(1)));
+        if !is_told {
+            world.resume(relay(0));
+        }
+        type_for(&mut world, ann, group, 4);
+        assert_eq!(relay_of(&world, ann), Some(relay(0)), "{is_told}");
+    }
+    assert_eq!(*dials.borrow(), []);
 }
