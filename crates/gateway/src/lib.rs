@@ -313,7 +313,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Warned) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                if pulses::is_alone(cx) {
+                if self.pulses.is_alone(cx) {
                     self.answer(cx, id, &ToDevice::Reachable([cx.id.relay].into_iter().collect()));
                 }
             }

@@ -9,13 +9,15 @@ use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{ALONE_AFTER, LONGEST_BRIDGE, PULSE, WATCH_LASTS};
+use super::timers::{LONGEST_BRIDGE, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
 const LOOKS_UNTIL_LATE: u32 = 3;
 /// Longer than hosts stall a machine.
 const LOOKS_UNTIL_SILENT: u32 = 21;
+/// Each of four peers sends a heartbeat in each.
+const TICKS_UNTIL_ALONE: u32 = 3;
 /// Honest devices name a few of each relay's nodes that own nothing.
 const MAX_DIRECT: usize = 128;
 
@@ -25,6 +27,8 @@ pub struct Pulses {
     /// The nodes that watch this one, and when each last said so.
     watchers: BTreeMap<NodeId, Time>,
     next: Time,
+    /// Since another relay was heard.
+    quiet_ticks: u32,
     /// For the gateway to act on.
     pub changes: Vec<(NodeId, Lapse)>,
 }
@@ -92,6 +96,11 @@ impl Pulses {
         self.watched.get(&node).map_or(Lapse::None, |watched| watched.lapse)
     }
 
+    /// Whether this node seems cut off. That suffices once another relay says that it misses it.
+    pub fn is_alone(&self, cx: &Context) -> bool {
+        self.quiet_ticks >= TICKS_UNTIL_ALONE && cx.peers.iter().next().is_some()
+    }
+
     pub fn handle_watch(&mut self, from: NodeId, now: Time) {
         self.watchers.insert(from, now);
     }
@@ -118,6 +127,9 @@ impl Pulses {
 
     /// Any frame has come from the node.
     pub fn note_heard(&mut self, cx: &mut Context, from: NodeId) {
+        if from.relay != cx.id.relay {
+            self.quiet_ticks = 0;
+        }
         if let Some(watched) = self.watched.get_mut(&from) {
             // After a silence it may have restarted, and forgotten its watchers.
             watched.missed = watched.missed.filter(|_| watched.lapse != Lapse::Silent).map(|_| 0);
@@ -127,6 +139,7 @@ impl Pulses {
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         self.watchers.retain(|_, asked_at| now - *asked_at < WATCH_LASTS);
         self.watched.retain(|node, watched| {
             watched.siblings.retain(|_, asked_at| now - *asked_at < WATCH_LASTS);
@@ -165,12 +178,6 @@ impl Pulses {
             watched.set_lapse(cx, node, lapse, &mut self.changes);
         }
     }
-}
-
-/// Whether every peer has missed two heartbeats. That suffices once another relay says that it misses this node.
-pub fn is_alone(cx: &Context) -> bool {
-    let up = cx.peers.iter().filter(|(_, peer)| peer.is_up);
-    up.map(|(_, peer)| peer.unheard_for(cx.now())).min() > Some(ALONE_AFTER)
 }
 
 /// This relay's node in that one's cell, unless this is in it too.

@@ -35,8 +35,6 @@ pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 pub const PULSE: Duration = Duration::from_millis(33);
 /// After such a node last asked: it gets no more pulses.
 pub const WATCH_LASTS: Duration = Duration::from_secs(30);
-/// No peer has been heard: a device that has been warned is told that this node is cut off.
-pub const ALONE_AFTER: Duration = TICK.saturating_mul(2);
 /// A node is still late: its devices are no longer bridged. They have moved by now, unless it serves them well.
 pub const LONGEST_BRIDGE: Duration = Duration::from_secs(4);
 /// A standby has become a session: it is no longer bridged if its former node turns out to be late.

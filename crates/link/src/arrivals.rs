@@ -213,7 +213,8 @@ impl Link {
         if self.session.as_ref().is_some_and(|session| session.crowded_at.is_some())
             && own.others().any(|relay| is_back(relay) && is_better(relay))
         {
-            let spread = if self.was_in_use(now) { RETURN_SPREAD } else { CROWD_SPREAD };
+            let is_open = self.standby.as_ref().is_some_and(|standby| is_back(standby.node.relay));
+            let spread = if is_open { RETURN_SPREAD } else { CROWD_SPREAD };
             self.calm_at = self.calm_at.max(now + up_to(spread, rng));
         }
         let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));

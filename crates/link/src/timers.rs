@@ -38,8 +38,8 @@ pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
 pub const CROWD_SPREAD: Duration = Duration::from_secs(25);
-/// The same for the way home of a device that is in use, whose every edit takes the detour until then.
-pub const RETURN_SPREAD: Duration = Duration::from_secs(4);
+/// The same for a way home that needs no handshake.
+pub const RETURN_SPREAD: Duration = Duration::from_secs(2);
 /// After a standby's relay said that it lacks room: the device may stand by there again.
 pub const SPREAD_FOR: Duration = Duration::from_secs(3600);
 /// After a node was found busy: the device may go back to it. It doubles each time.

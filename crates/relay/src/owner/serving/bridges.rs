@@ -10,7 +10,7 @@ use tessellate_storage::Store;
 use tessellate_wire::bridge::Viewer;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
-use tessellate_wire::log::{LogId, Run, head_of};
+use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::{BoardId, DeviceId, Map, NodeId, Time, Topic, UserId};
 
 use super::downlinks::LinkNumber;
@@ -141,7 +141,8 @@ impl<S: Store> Owner<S> {
         let mut due: SmallVec<[_; 8]> = due
             .map(|it| (it.link, it.session, Caller { session: 0, device: it.device, user: it.user }))
             .collect();
-        due.retain(|(.., caller)| self.may_be_bridged(*caller, board));
+        let cursor = starts.iter().map(|&(log, position)| (log, Head { position, ..Head::START })).collect();
+        due.retain(|(.., caller)| self.may_be_bridged(*caller, board, &cursor));
         let Some(epoch) = self.shared.group(board.group).epoch().filter(|_| !due.is_empty()) else { return };
         // What any member may not have, such as deleted content, is left to the session.
         let hidden = self.shared.trimmed_since(u64::MAX, board);
@@ -162,11 +163,11 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Whether a live subscription would be taken now.
-    fn may_be_bridged(&mut self, caller: Caller, board: BoardId) -> bool {
+    /// Whether a fetch from there would be answered now.
+    fn may_be_bridged(&mut self, caller: Caller, board: BoardId, cursor: &Heads) -> bool {
         let topic = Topic::Board(board);
         self.check_owned(topic).and_then(|()| self.check_reader(caller, topic)).is_ok()
             && self.shared.embargoed_user(caller.device, board).is_none()
-            && self.check_newcomer(caller.device, topic).is_ok()
+            && self.check_newcomers_fetch(caller.device, topic, cursor).is_ok()
     }
 }
