@@ -121,6 +121,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Saved(proof) if !context.link.is_session(connection) => {
                     self.outbox.handle_saved_copy(&mut self.core, proof)
                 }
+                ToDevice::Short(short @ Short::Saved { .. }) if !context.link.is_session(connection) => {
+                    if let Some(ToDevice::Saved(proof)) = self.shorthand.expand(short, |_| None) {
+                        self.outbox.handle_saved_copy(&mut self.core, proof)
+                    }
+                }
                 ToDevice::Restart(shards) => {
                     if context.link.handle_restart(connection, shards.clone(), context.clock.now) {
                         self.restart(&shards);
