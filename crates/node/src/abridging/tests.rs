@@ -42,7 +42,7 @@ fn an_id_takes_four_bytes_from_its_third_time_on() {
 #[test]
 fn a_peer_without_the_feature_gets_plain_frames_and_its_own_pass() {
     let (mut near, plain) = (Abridging::default(), frame(0..3, 0));
-    assert_eq!(near.abridge(PEER, Features::KEPT_SESSIONS, plain.clone(), Instant::now()), plain);
+    assert_eq!(near.abridge(PEER, Features::BRIDGING, plain.clone(), Instant::now()), plain);
     assert_eq!(near.expand(PEER, &plain), plain);
 }
 
