@@ -98,7 +98,8 @@ impl From<Reason> for Code {
     fn from(reason: Reason) -> Code {
         match reason {
             Reason::NotMember => Code::NotMember,
-            Reason::NotAllowed => Code::NotAllowed,
+            Reason::NotAllowed | Reason::Owner | Reason::NotOwner => Code::NotAllowed,
+            Reason::NotDeleted => Code::Invalid,
             Reason::AlreadyMember => Code::AlreadyMember,
             Reason::UnknownTarget => Code::NotFound,
             Reason::LastAdmin => Code::LastAdmin,

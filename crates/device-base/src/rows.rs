@@ -133,11 +133,13 @@ pub enum Table {
     Outers = b'|',
     /// By group and wish: a user whose embargo the device has yet to lift.
     Unlifted = b'}',
+    /// By change id: offboardings that have groups left.
+    Offboardings = b'@',
 }
 
 impl Table {
     /// The byte of every table is among these.
-    pub const BYTES: std::ops::RangeInclusive<u8> = b'A'..=b'~';
+    pub const BYTES: std::ops::RangeInclusive<u8> = b'@'..=b'~';
 
     /// What relays can supply again, or the device can do without.
     const REPLACEABLE: [Table; 25] = [

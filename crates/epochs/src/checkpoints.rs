@@ -75,7 +75,7 @@ impl<H: Host> Group<'_, H> {
 }
 
 /// For the roster's seats, its past writers, and the devices `known` here before.
-fn seat_rows(roster: &Roster, known: Vec<DeviceId>) -> BTreeMap<DeviceId, SeatRow> {
+pub fn seat_rows(roster: &Roster, known: Vec<DeviceId>) -> BTreeMap<DeviceId, SeatRow> {
     let gone = SeatRow { access: Access::None, since: roster.epoch() - 1, expires_unix_s: None };
     let past = known.into_iter().chain(roster.lost_rights().map(|(device, _)| device));
     let present = roster.seats().map(|(device, seat)| {

@@ -162,7 +162,7 @@ fn follow(
     Ok((steps, observer.expect("a job has at least one value")))
 }
 
-fn standing(roster: &Roster) -> Standing {
+pub fn standing(roster: &Roster) -> Standing {
     let writers = roster.seats().filter(|(device, _)| roster.access(*device) == Access::Write);
     Standing {
         epoch: roster.epoch(),

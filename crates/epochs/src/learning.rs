@@ -370,6 +370,7 @@ impl<H: Host> Group<'_, H> {
 
     /// Moves on to the slot after `newest`.
     pub fn finish_install(&mut self, acceptor: Acceptor, state: State, newest: Choice) {
+        self.note_keeping(&state.roster);
         let (id, store) = (self.id, self.host.store());
         Part::Observer.write(store, id, &state.rows[0]);
         Part::Roster.write(store, id, &state.rows[1]);

@@ -21,6 +21,7 @@ mod host;
 mod inheriting;
 mod inquiry;
 mod job;
+mod lapsing;
 mod learning;
 mod load;
 mod memory;

@@ -55,7 +55,7 @@ pub enum Action {
     RevokeInvite(DeviceId),
     /// Admins and editors. Made by [`crate::Member::set_title`].
     SetTitle { epoch: u64, sealed: Bytes },
-    /// Admins. No epoch follows.
+    /// Admins. No epoch follows, unless the group has an owner.
     Delete,
     /// What release 0.3.0 made in place of `Rotate`.
     RotateWithPackage { update: KeyUpdate, standby: Box<KeyPackage> },
@@ -83,6 +83,10 @@ pub enum Action {
     FollowRules(u16),
     /// Admins. Lets the group take up this version, whichever devices that leaves behind.
     AcceptRules(u16),
+    /// Admins if the group has no owner, and otherwise the owner. Names a member, who also becomes an admin.
+    SetOwner(UserId),
+    /// The owner. Takes back the deletion of a group that is [kept](crate::Roster::kept_until).
+    Undelete,
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.
@@ -176,6 +180,12 @@ pub enum Reason {
     Deleted,
     #[error("the invite link has been used as often as it may")]
     UsedUpInvite,
+    #[error("the group's owner cannot be removed or demoted")]
+    Owner,
+    #[error("only the group's owner may do that")]
+    NotOwner,
+    #[error("the group is not deleted")]
+    NotDeleted,
 }
 
 impl Intent {

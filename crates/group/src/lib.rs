@@ -53,8 +53,8 @@ pub use premise::{Assumption, Premise};
 pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
-    Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
-    Unseen, WriteRight, has_room_for_key, rules_in_use,
+    Access, AccessChange, DELETED_KEPT_S, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject,
+    Transition, Unseen, WriteRight, has_room_for_key, rules_in_use,
 };
 pub use value::{EpochHeader, EpochValue};
 

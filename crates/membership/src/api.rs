@@ -73,6 +73,12 @@ pub enum Change {
     SetName {
         name: String,
     },
+    /// Makes the user the group's owner, and first adds it if need be. The group takes up rules that release 0.7 cannot follow.
+    SetOwner {
+        user: UserId,
+    },
+    /// The owner takes back a deletion.
+    Undelete,
 }
 
 /// Names a change until its [`Event::Outcome`], across restarts.
@@ -122,6 +128,9 @@ pub enum Error {
     TooManyLinks,
     #[error("{0}")]
     Invalid(String),
+    /// What the group would answer.
+    #[error(transparent)]
+    Refused(#[from] Refused),
     #[error("the device's store is damaged: {0}")]
     Damaged(String),
 }
@@ -160,12 +169,20 @@ pub struct GroupInfo {
     /// The group has taken up rules that this release cannot follow. The device keeps its work until it is upgraded.
     #[serde(skip)]
     pub needs_upgrade: bool,
+    /// An admin whom no other can remove or demote.
+    #[serde(skip)]
+    pub owner: Option<UserId>,
+    /// The group is deleted, and its owner can take that back until this date.
+    #[serde(skip)]
+    pub kept_until_unix_s: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberInfo {
     pub user: UserId,
     pub role: Role,
+    /// The group's owner, whose role is [`Role::Admin`].
+    pub is_owner: bool,
     pub devices: Vec<DeviceId>,
     /// Chosen by that user, and empty if it has chosen none.
     pub name: String,

@@ -139,7 +139,10 @@ impl Changes {
             // A revocation is a removal from every group.
             None => {
                 let revokes = |info: &ChangeInfo| {
-                    matches!(info.asked, Asked::RevokeDevice { .. } | Asked::ReplaceRecoveryKey)
+                    matches!(
+                        info.asked,
+                        Asked::RevokeDevice { .. } | Asked::ReplaceRecoveryKey | Asked::Offboard { .. }
+                    )
                 };
                 !self.held_from.is_empty() && self.ledger.get(change).is_some_and(revokes)
             }

@@ -11,6 +11,7 @@ impl Error {
             Self::UnknownDevice => Code::NotFound,
             Self::TooManyLinks => Code::TooLarge,
             Self::Invalid(_) => Code::Invalid,
+            Self::Refused(why) => why.code(),
             Self::Damaged(_) => Code::StoreFailed,
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{DeviceId, GroupId};
+use tessellate_wire::{DeviceId, GroupId, UserId};
 
 use super::{Change, ChangeId, Committed, Host, Membership, Refused, Role};
 use crate::rows::Table;
@@ -15,7 +15,7 @@ const KEPT_SUCCESSES: usize = 64;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeInfo {
     pub id: ChangeId,
-    /// `None` for a change to the user's devices.
+    /// `None` for an offboarding, or a change to the user's devices.
     pub group: Option<GroupId>,
     pub asked: Asked,
     /// By this device's clock.
@@ -48,6 +48,10 @@ pub enum Asked {
     LinkDevice,
     /// Listed only if relays have refused the device's name, which its user's other devices then lack.
     RenameDevice,
+    Offboard {
+        user: UserId,
+        successor: Option<UserId>,
+    },
 }
 
 impl ChangeInfo {

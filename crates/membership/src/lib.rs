@@ -23,9 +23,11 @@ mod labels;
 mod ledger;
 mod lifting;
 mod lookups;
+mod offboarding;
 mod operations;
 mod owed;
 mod own_links;
+mod owning;
 mod pacing;
 mod questions;
 mod refused;
@@ -51,6 +53,7 @@ pub use ledger::{Asked, ChangeInfo};
 pub use lifting::{OwedLifts, Unlifted};
 pub use lookups::Lookup;
 use lookups::Lookups;
+use offboarding::Offboardings;
 pub use operations::check_title;
 use pacing::Pacing;
 pub use refused::Refused;
@@ -94,6 +97,7 @@ struct Shared {
     changes: Changes,
     lookups: Lookups,
     pacing: Pacing,
+    offboardings: Offboardings,
     /// The user's topics that have not been read from a majority since the store was opened.
     unread: Vec<Topic>,
     /// The same since the session began.
@@ -141,7 +145,9 @@ impl Membership {
         }
         self.devices_at = self.advance_devices(host);
         self.shared.first_unsent = self.unsent.keys().next().copied();
+        self.begin_offboardings(host);
         self.groups.advance(&mut self.shared.with(host));
+        self.end_offboardings(host);
         if self.shared.changes.has_unchecked {
             self.give_due_outcomes(host);
         }
@@ -184,6 +190,7 @@ impl Membership {
             changes,
             lookups: Lookups::default(),
             pacing: Pacing::default(),
+            offboardings: Offboardings::open(host),
             stale: unread.clone(),
             unread,
             events: VecDeque::new(),
@@ -250,6 +257,7 @@ impl Shared {
             changes,
             lookups,
             pacing,
+            offboardings,
             unread,
             events,
             next_move_for_welcome,
@@ -266,6 +274,7 @@ impl Shared {
             changes,
             lookups,
             pacing,
+            offboardings,
             events,
             next_move_for_welcome,
         }

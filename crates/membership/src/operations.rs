@@ -35,10 +35,10 @@ impl Membership {
         title: &str,
         members: &[(Lookup, Role)],
     ) -> Result<(GroupId, ChangeId), Error> {
-        self.found_group(host, title, Founders::With(members))
+        self.found_group(host, title, Founders::With(members, None))
     }
 
-    fn found_group(
+    pub(super) fn found_group(
         &mut self,
         host: &mut impl Host,
         title: &str,
@@ -126,6 +126,11 @@ impl Membership {
             Change::RevokeInvite { invite } => Goal::Act(Action::RevokeInvite(invite)),
             Change::Leave => Goal::Act(Action::Leave),
             Change::Delete => Goal::Act(Action::Delete),
+            Change::Undelete => self.check_undeletion(group).map(|()| Goal::Act(Action::Undelete))?,
+            Change::SetOwner { user } => {
+                let goals = self.goals_for_owner(host, group, user)?;
+                return self.pursue(host, group, asked, goals);
+            }
         };
         self.pursue(host, group, asked, [goal])
     }
@@ -203,7 +208,7 @@ impl Membership {
     /// Whether the device is out of the group, or relays say that its user was out before it could join.
     pub fn is_over(&self, group: GroupId) -> bool {
         self.groups.get(group).is_none_or(|group| {
-            matches!(group.info().status, Status::Removed | Status::Deleted) || group.is_invited_in_vain()
+            matches!(group.shown().status, Status::Removed | Status::Deleted) || group.is_invited_in_vain()
         })
     }
 
@@ -227,7 +232,7 @@ impl Membership {
         host.send(Request::Epoch { group, request: EpochRequest::AskEnforced { epoch } });
     }
 
-    fn pursue(
+    pub(super) fn pursue(
         &mut self,
         host: &mut dyn Host,
         id: GroupId,
@@ -235,7 +240,7 @@ impl Membership {
         goals: impl IntoIterator<Item = Goal>,
     ) -> Result<ChangeId, Error> {
         let group = self.groups.touch(id).ok_or(Error::NotMember)?;
-        if !group.is_seated() {
+        if !group.is_seated() || group.is_kept() && asked != Asked::Change(Change::Undelete) {
             return Err(if group.info().status == Status::Forked { Error::Forked } else { Error::NotMember });
         }
         let context = &mut self.shared.with(host);

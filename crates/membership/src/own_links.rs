@@ -29,7 +29,7 @@ impl Membership {
     }
 
     fn live_invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<DeviceId> {
-        let is_seated = self.group(group).is_some_and(|info| info.role.is_some());
+        let is_seated = self.groups.get(group).is_some_and(|held| held.info().role.is_some());
         let open = self.invites(host, group).into_iter().filter(|_| is_seated).map(|info| info.invite);
         let waiting = self.changes().filter(|info| info.group == Some(group)).filter_map(|info| {
             match (&info.asked, &info.outcome) {

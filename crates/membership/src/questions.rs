@@ -12,12 +12,15 @@ impl Membership {
     /// A new device reads the invitations to groups that its user left long ago. Each is listed as
     /// [`Status::Joining`](super::Status::Joining) only until relays deny it.
     pub fn groups(&self) -> impl Iterator<Item = &GroupInfo> {
-        self.groups.iter().filter(|group| !group.is_cleared() && !group.is_invited_in_vain()).map(Group::info)
+        self.groups
+            .iter()
+            .filter(|group| !group.is_cleared() && !group.is_invited_in_vain())
+            .map(Group::shown)
     }
 
     /// The groups to show a person: without invitations that no relay has borne out yet.
     pub fn confirmed_groups(&self) -> impl Iterator<Item = &GroupInfo> {
-        self.groups.iter().filter(|group| !group.is_cleared() && !group.is_only_invited()).map(Group::info)
+        self.groups.iter().filter(|group| !group.is_cleared() && !group.is_only_invited()).map(Group::shown)
     }
 
     pub fn is_cleared(&self, group: GroupId) -> bool {
@@ -25,7 +28,7 @@ impl Membership {
     }
 
     pub fn group(&self, group: GroupId) -> Option<&GroupInfo> {
-        self.groups.get(group).map(Group::info)
+        self.groups.get(group).map(Group::shown)
     }
 
     pub fn members(&mut self, host: &mut impl Host, group: GroupId) -> Vec<MemberInfo> {
@@ -34,7 +37,10 @@ impl Membership {
         let (roster, name_of) = (member.roster(), |user| member.name_of(user).unwrap_or_default());
         let mut members: BTreeMap<UserId, MemberInfo> = roster
             .users()
-            .map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new(), name: name_of(user) }))
+            .map(|(user, role)| {
+                let is_owner = roster.owner() == Some(user);
+                (user, MemberInfo { user, role, is_owner, devices: Vec::new(), name: name_of(user) })
+            })
             .collect();
         for (device, seat) in roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device) {
             members.entry(seat.user).and_modify(|member| member.devices.push(device));

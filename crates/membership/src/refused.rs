@@ -23,6 +23,10 @@ pub(super) const LEAVE_LAPSED: &str =
     "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
 pub(super) const BOARDS_CLOSED: &str =
     "the user is added, but can read no board until another admin is online";
+pub(super) const OWNS_NOTHING: &str = "this user owns no group";
+pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
+pub(super) const NEEDS_TEAMS: &str =
+    "a group can have an owner only once the relays' operators have turned on the feature `teams`";
 /// This comes before another reason.
 pub(super) const REVOKED_BUT: &str = "the device is revoked, but";
 /// This follows a device's id.
@@ -48,6 +52,9 @@ impl Refused {
             (NOT_KEPT, Code::Superseded),
             (KEY_UNSEATED, Code::AwaitsMember),
             (BOARDS_CLOSED, Code::AwaitsMember),
+            (OWNS_NOTHING, Code::NotAllowed),
+            (HAS_LAPSED, Code::Deleted),
+            (NEEDS_TEAMS, Code::NeedsUpgrade),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),

@@ -41,6 +41,8 @@ pub enum Table {
     Welcomes = b'W',
     /// The next group that has yet to be searched for epochs without their Welcomes, if any.
     WelcomesDue = b'X',
+    /// A group that may be deleted and kept, to the date until which it is.
+    Kept = b'#',
 
     /// A user and a kind of use, to when its monthly allowance will be full again, or to how much it has used for good.
     Allowances = b'a',
@@ -138,9 +140,8 @@ impl Table {
             Acceptors | Assents => InAMove::Rebuilt,
             // It learns the epochs, which lead to these.
             Certificates | Bodies | Welcomes | Chapters | Horizons | Standing | Rosters | Observers
-            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Unwelcomed | Joins => {
-                InAMove::Rebuilt
-            }
+            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Kept | Unwelcomed
+            | Joins => InAMove::Rebuilt,
             // It pulls the records and their notices, which lead to these.
             Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
                 InAMove::Rebuilt

@@ -177,15 +177,27 @@ impl Client {
         title: &str,
         members: &[(UserId, Role)],
     ) -> Result<(Group, Pending)> {
+        self.found(title, None, members).await
+    }
+
+    pub(crate) async fn found(
+        &self,
+        title: &str,
+        owner: Option<UserId>,
+        members: &[(UserId, Role)],
+    ) -> Result<(Group, Pending)> {
         loop {
-            let members: Vec<_> = self.with_membership(|membership, _| {
-                Ok(members.iter().map(|(user, role)| (membership.look_up(*user), *role)).collect())
+            let (owner, members) = self.with_membership(|membership, _| {
+                let members = members.iter().map(|(user, role)| (membership.look_up(*user), *role));
+                let members = Vec::from_iter(members);
+                Ok((owner.map(|user| membership.look_up(user)), members))
             })?;
-            self.shared
-                .wait_for(|_| Ok(members.iter().all(|(lookup, _)| lookup.is_answered()).then_some(())))
-                .await?;
-            let (group, pending) =
-                self.request(|membership, host| membership.create_group_with(host, title, &members))?;
+            let lookups = || members.iter().map(|(lookup, _)| lookup).chain(&owner);
+            self.shared.wait_for(|_| Ok(lookups().all(|lookup| lookup.is_answered()).then_some(()))).await?;
+            let (group, pending) = self.request(|membership, host| match &owner {
+                Some(owner) => membership.create_owned_group(host, title, owner, &members),
+                None => membership.create_group_with(host, title, &members),
+            })?;
             if !self.shared.wait_for(|state| Ok(is_void(state.device.membership(), group))).await? {
                 return Ok((self.group(group), pending));
             }

@@ -81,6 +81,7 @@ impl From<tessellate_device::Error> for Error {
         use tessellate_device::Error as Core;
         match error {
             Core::NotMember | Core::Membership(membership::Error::NotMember) => Error::NotMember,
+            Core::Membership(membership::Error::Refused(why)) => Error::Refused(why.0),
             Core::WrongStorageKey => Error::WrongStorageKey,
             Core::ReadOnly => Error::ReadOnly,
             Core::BadUpdate(bad) => Error::BadUpdate(bad),

@@ -116,7 +116,7 @@ impl Group {
         self.change(Change::Leave)
     }
 
-    /// Ends the group for every member.
+    /// Ends the group for every member. If it has an owner, that can [take this back](Group::undelete) for 30 days.
     pub fn delete(&self) -> Result<Pending> {
         self.change(Change::Delete)
     }
@@ -163,7 +163,7 @@ impl Group {
         self.change(Change::RevokeInvite { invite })
     }
 
-    fn change(&self, change: Change) -> Result<Pending> {
+    pub(crate) fn change(&self, change: Change) -> Result<Pending> {
         self.client.request_change(|membership, host| membership.change(host, self.id, change))
     }
 

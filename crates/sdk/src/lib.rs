@@ -23,6 +23,7 @@ mod group;
 mod link;
 mod options;
 mod outside_edits;
+mod owning;
 mod postponed;
 mod shared;
 mod storage;

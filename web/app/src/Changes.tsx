@@ -133,6 +133,8 @@ function describe(asked: Asked, nameOf: (user: UserId) => string): string {
       return 'Leave the board, which needs another member online';
     case 'delete':
       return 'Delete the board';
+    case 'undelete':
+      return 'Bring the board back';
     case 'createInvite':
       return `Create a “${ROLES[asked.role]}” link`;
     case 'revokeInvite':

@@ -96,7 +96,8 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
   const { id, access, role, leaving } = board;
   const isDeleting = useWaiting(client, id).some(({ type }) => type === 'delete');
   const { run, error } = useAction();
-  const standing = access === 'member' ? ROLES[role ?? 'viewer'] : STANDING[access];
+  const isOwner = board.owner === client.user;
+  const standing = access !== 'member' ? STANDING[access] : isOwner ? 'Owner' : ROLES[role ?? 'viewer'];
   return (
     <article className={role ? '' : 'former'}>
       <a href={`#/board/${id}`}>
@@ -104,7 +105,13 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
         <strong>{titleOf(board)}</strong>
         <small>{leaving ? 'Not left yet' : isDeleting ? 'Not deleted yet' : standing}</small>
         {isOnlyCopy && access !== 'creating' && <small>Some of it is only on this device</small>}
+        {board.keptUntil && (
+          <small>Its owner can bring it back until {new Date(board.keptUntil).toLocaleDateString()}</small>
+        )}
       </a>
+      {isOwner && board.keptUntil && (
+        <button onClick={() => run(() => client.board(id).undelete())}>Bring back</button>
+      )}
       {(access === 'removed' || access === 'deleted') && (
         <Confirm
           label="Clear"

@@ -134,15 +134,41 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     this.greetHost();
   }
 
-  /** Makes a board with this user as its admin. It can be edited at once, even offline. */
-  async createBoard(title = ''): Promise<BoardId> {
-    check.text({ title });
-    return this.tab.call('createBoard', title);
+  /**
+   * Makes a board with this user as its admin. It can be edited at once, even offline.
+   * With an `owner`, who need not be online, it resolves only once a majority of relays have confirmed the board.
+   */
+  async createBoard(title = '', options: { owner?: UserId } = {}): Promise<BoardId> {
+    check.options({ options });
+    const { owner = null } = options;
+    check.text({ title }, { owner });
+    return owner === null ? this.tab.call('createBoard', title) : this.tab.call('createOwned', title, owner);
   }
 
-  /** Makes a group for many boards, with this user as its admin. It can be used at once, even offline. */
-  createSpace(title = ''): Promise<SpaceId> {
-    return this.createBoard(title);
+  /** Makes a group for many boards, as {@link createBoard} does. */
+  createSpace(title = '', options: { owner?: UserId } = {}): Promise<SpaceId> {
+    return this.createBoard(title, options);
+  }
+
+  /**
+   * Removes the user from every group that this user owns, deleted ones too. Where that leaves no admin but the owner,
+   * the successor becomes one. It is among the {@link changes}, and goes on after a reload. It resolves with what it
+   * could not do for the successor.
+   */
+  async offboard(
+    user: UserId,
+    options: { successor?: UserId } = {},
+  ): Promise<{ user: UserId; reason: string; code: ErrorCode }[]> {
+    check.options({ options });
+    check.text({ user }, { successor: options.successor });
+    const { leftOut } = await this.tab.call('offboard', user, options.successor ?? undefined);
+    return leftOut.map(([user, why]) => ({ user, ...why }));
+  }
+
+  /** The groups in which an offboarding, by its id among the {@link changes}, is not yet known to hold. */
+  async groupsAwaiting(id: number): Promise<SpaceId[]> {
+    check.id({ id });
+    return this.tab.call('groupsAwaiting', id);
   }
 
   /** Any group's handle. The device keeps its list of boards current from now on. */

@@ -91,9 +91,23 @@ export abstract class Group {
     return this.change('leave', this.client.user);
   }
 
-  /** Ends the group and all its boards for every member. */
+  /** Ends the group and all its boards for every member. If it has an owner, that can {@link undelete} it for 30 days. */
   delete(): Promise<void> {
     return this.change('delete');
+  }
+
+  /** The owner brings the deleted group back as it was, until its {@link BoardInfo.keptUntil}. */
+  undelete(): Promise<void> {
+    return this.change('undelete');
+  }
+
+  /**
+   * An admin gives the group an owner, or the owner passes it on. The user is added if need be.
+   * Members' devices of release 0.7 can then do nothing in the group until they are upgraded.
+   */
+  async setOwner(user: UserId): Promise<void> {
+    check.text({ user });
+    return this.change({ setOwner: user });
   }
 
   /**

@@ -117,8 +117,12 @@ export interface BoardInfo extends BoardSummary {
   needsUpgrade: boolean;
   /** The user has asked to leave, which takes effect once another member is online. */
   leaving: boolean;
-  /** This user's role, while it is a member. */
+  /** This user's role, while it is a member. The owner's is `admin` here. */
   role?: Role;
+  /** An admin whom no other can remove or demote. */
+  owner?: UserId;
+  /** The group is deleted, and its owner can take that back until then. In milliseconds, as for `Date`. */
+  keptUntil?: number;
   /** Rises with every change to the members or their keys. */
   epoch: number;
   /** Equal on two devices exactly when they agree on every epoch so far. */
@@ -127,7 +131,7 @@ export interface BoardInfo extends BoardSummary {
 
 export interface Member {
   user: UserId;
-  role: Role;
+  role: Role | 'owner';
   devices: DeviceId[];
   /** From {@link Board.setName}, or empty. Show it as text. */
   name: string;
@@ -156,6 +160,9 @@ export interface InviteTerms {
 /** The call that started a change. `unknown` was asked of a release that kept no description. */
 export type Asked =
   | { type: 'createBoard' | 'join' | 'rotateKeys' | 'replaceRecoveryKey' | 'leave' | 'delete' | 'unknown' }
+  | { type: 'undelete' }
+  | { type: 'setOwner'; user: UserId }
+  | { type: 'offboard'; user: UserId; successor?: UserId }
   | { type: 'add'; users: UserId[]; role: Role }
   | { type: 'remove'; user: UserId }
   | { type: 'setRole'; user: UserId; role: Role }
@@ -168,7 +175,7 @@ export type Asked =
 export interface ChangeInfo {
   /** Stays the same across reloads. Later changes have higher ids. */
   id: number;
-  /** Missing for a change to the user's devices. */
+  /** Missing for an offboarding, or a change to the user's devices. */
   board?: BoardId;
   asked: Asked;
   /** In milliseconds, as for `Date`. */

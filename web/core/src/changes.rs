@@ -37,6 +37,9 @@ enum Asked<'a> {
     ReplaceRecoveryKey,
     Leave,
     Delete,
+    Undelete,
+    SetOwner { user: UserId },
+    Offboard { user: UserId, successor: Option<UserId> },
     CreateInvite { invite: DeviceId, role: Role, valid_for_seconds: f64 },
     RevokeInvite { invite: DeviceId },
     RevokeDevice { device: DeviceId },
@@ -96,6 +99,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
                 Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }
             }
             membership::Asked::RevokeDevice { device, .. } => Asked::RevokeDevice { device },
+            membership::Asked::Offboard { user, successor } => Asked::Offboard { user, successor },
             membership::Asked::Change(ref change) => match *change {
                 Change::Add { ref users, role } => Asked::Add { users, role: role.into() },
                 Change::Remove { user } | Change::RemoveKeepingLinks { user } => Asked::Remove { user },
@@ -106,6 +110,8 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
                 Change::RevokeInvite { invite } => Asked::RevokeInvite { invite },
                 Change::Leave => Asked::Leave,
                 Change::Delete => Asked::Delete,
+                Change::Undelete => Asked::Undelete,
+                Change::SetOwner { user } => Asked::SetOwner { user },
             },
             _ => Asked::Unknown,
         }

@@ -25,6 +25,8 @@ enum Request {
     Rotate,
     Leave,
     Delete,
+    Undelete,
+    SetOwner(UserId),
 }
 
 #[derive(Deserialize)]
@@ -114,6 +116,8 @@ impl Core {
             Request::Rotate => Change::Rotate,
             Request::Leave => Change::Leave,
             Request::Delete => Change::Delete,
+            Request::Undelete => Change::Undelete,
+            Request::SetOwner(user) => Change::SetOwner { user },
         };
         Ok(self.device.with_membership(|membership, host| membership.change(host, group, change))?.0 as f64)
     }

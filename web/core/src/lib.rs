@@ -6,6 +6,7 @@ mod changes;
 mod diagnosis;
 mod failure;
 mod groups;
+mod owning;
 mod pages;
 mod salvage;
 mod spaces;

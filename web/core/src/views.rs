@@ -119,6 +119,9 @@ pub enum Role {
     Viewer,
     Editor,
     Admin,
+    /// Only in the list of members, since no call gives it as a role.
+    #[serde(skip_deserializing)]
+    Owner,
 }
 
 #[derive(Serialize)]
@@ -130,6 +133,10 @@ pub struct Group {
     leaving: bool,
     needs_upgrade: bool,
     role: Option<Role>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<UserId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kept_until: Option<f64>,
     epoch: u64,
     fingerprint: Hash,
     updated_at: f64,
@@ -278,7 +285,7 @@ impl From<Role> for membership::Role {
         match role {
             Role::Viewer => membership::Role::Viewer,
             Role::Editor => membership::Role::Editor,
-            Role::Admin => membership::Role::Admin,
+            Role::Admin | Role::Owner => membership::Role::Admin,
         }
     }
 }
@@ -301,6 +308,8 @@ impl Group {
             leaving,
             needs_upgrade: info.needs_upgrade,
             role: role.map(Role::from),
+            owner: info.owner,
+            kept_until: info.kept_until_unix_s.map(|unix_s| unix_s as f64 * 1e3),
             epoch,
             fingerprint,
             updated_at: first_board.as_ref().map_or(0.0, |board| board.updated_unix_s as f64 * 1e3),
@@ -310,8 +319,8 @@ impl Group {
 }
 
 impl From<MemberInfo> for Member {
-    fn from(MemberInfo { user, role, devices, name }: MemberInfo) -> Member {
-        Member { user, role: role.into(), devices, name }
+    fn from(MemberInfo { user, role, is_owner, devices, name }: MemberInfo) -> Member {
+        Member { user, role: if is_owner { Role::Owner } else { role.into() }, devices, name }
     }
 }
 

@@ -324,7 +324,9 @@ fn is_seconded<'a, S: Store>(
     }
     users.len() > 1 || {
         let members = core.membership.members(&mut core.context, board.group);
-        members.iter().filter(|member| member.role != Role::Viewer && !member.devices.is_empty()).count() <= 1
+        let writers = members.iter().filter(|it| it.role != Role::Viewer && !it.devices.is_empty());
+        // No snapshot waits for the group's owner.
+        writers.filter(|it| !it.is_owner || users.contains(&it.user)).count() <= 1
     }
 }
 

@@ -141,7 +141,8 @@ pub(super) fn leaves_residue(update: &[u8], keeps_history: bool) -> bool {
 pub(super) fn all_writers_sign<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
     let mut writers = core.membership.members(&mut core.context, board.group);
     writers.retain(|member| member.role != Role::Viewer);
-    writers.len() <= 2 && writers.iter().all(|writer| writer.devices.len() <= 1)
+    let signers = if writers.iter().any(|writer| writer.is_owner) { 1 } else { 2 };
+    writers.len() <= signers && writers.iter().all(|writer| writer.devices.len() <= 1)
 }
 
 pub(super) fn has_link<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {

@@ -32,7 +32,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.sending.remove(&group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
-        let spared = [Table::Outbox as u8, Table::Proof as u8];
+        let mut spared = vec![Table::Outbox as u8, Table::Proof as u8];
+        if self.core.membership.group(group).is_some_and(|info| info.kept_until_unix_s.is_some()) {
+            // Its owner may bring it back, and the device with it.
+            spared.extend([Table::Members, Table::Epochs, Table::Wishes].map(|table| table as u8));
+        }
         let rows = &mut self.core.context.rows;
         // Every table puts the group's id first in its keys, so one that is added later is covered too.
         for table in Table::BYTES.filter(|table| !spared.contains(table)) {

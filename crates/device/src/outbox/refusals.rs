@@ -111,8 +111,8 @@ impl Outbox {
             self.credit_fenced(core, board);
         }
         let Some(queue) = self.queues.get(&topic) else { return };
-        let is_deleted =
-            core.membership.group(board.group).is_some_and(|info| info.status == Status::Deleted);
+        let is_deleted = (core.membership.group(board.group))
+            .is_some_and(|info| info.status == Status::Deleted && info.kept_until_unix_s.is_none());
         let may_hand_in = core.standing(board.group) == Standing::Reader;
         let may_send = |entry: &Entry| entry.is_proof() || may_hand_in && entry.is_signed_chunk();
         if !is_deleted && queue.entries.iter().all(may_send) {

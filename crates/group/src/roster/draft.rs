@@ -36,7 +36,7 @@ pub struct Draft<'a> {
     pub(super) added: BTreeMap<DeviceId, NewLeaf>,
     pub(super) updated: BTreeMap<DeviceId, (NewLeaf, KeyUpdate)>,
     new_keys: Map<[u8; 32], DeviceId>,
-    given_roles: BTreeSet<UserId>,
+    pub(super) given_roles: BTreeSet<UserId>,
     pub(super) is_committer_updating: bool,
     pub(super) handovers: Vec<(DeviceId, Handover)>,
     links: Vec<KeyLink>,
@@ -86,7 +86,8 @@ impl<'a> Draft<'a> {
     ) -> Result<Draft<'a>, Error> {
         require(rules >= before.oldest_rules(), "the epoch goes back to older rules")?;
         require(rules <= before.newest_rules_by(committer), "the epoch's rules would leave a device behind")?;
-        require(!before.is_deleted(), "the group is deleted")?;
+        let has_lapsed = before.kept_until().is_some_and(|until| unix_s > until);
+        require(!before.is_deleted() && !has_lapsed, "the group is deleted")?;
         require(
             matches!(basis, Basis::Founding { .. }) == (before.epochs == 0),
             "only epoch 0 founds a group",
@@ -322,6 +323,7 @@ impl<'a> Draft<'a> {
         if self.roster.is_deleted() {
             return Err(Reason::Deleted);
         }
+        self.roster.check_while_kept(author, action)?;
         match action {
             Action::Add { user, role, packages, revocations } => {
                 self.roster.authorise(author, Role::Admin)?;
@@ -387,10 +389,9 @@ impl<'a> Draft<'a> {
                 }
             }
             Action::TurnAway(intents) => self.turn_away(author, intents)?,
-            Action::Delete => {
-                self.roster.authorise(author, Role::Admin)?;
-                self.roster.standing.is_deleted = true;
-            }
+            Action::Delete => self.delete(author)?,
+            Action::Undelete => self.undelete(author)?,
+            Action::SetOwner(user) => self.set_owner(author, *user)?,
         }
         Ok(Vec::new())
     }
@@ -403,7 +404,10 @@ impl<'a> Draft<'a> {
         let asker = self.roster.authorise(author, Role::Admin)?;
         let held = self.roster.role(user).ok_or(Reason::UnknownTarget)?;
         if role < Role::Admin {
-            self.roster.keep_an_admin_besides(user)?;
+            if self.roster.owner() == Some(user) {
+                return Err(Reason::Owner);
+            }
+            self.roster.may_unmake(asker, user)?;
             // Otherwise a demoted admin could go on letting people in.
             let is_theirs = |device| self.roster.seat(device).is_some_and(|seat| seat.user == user);
             let links = self.roster.invites().filter(|(_, invite)| is_theirs(invite.created_by));
@@ -440,8 +444,9 @@ impl<'a> Draft<'a> {
     fn record_access(&mut self) -> Vec<AccessChange> {
         let (old, epoch) = (self.before, self.before.epochs);
         let new = &self.roster;
+        let touches_all = new.is_deleted() || new.kept_until() != old.kept_until();
         let is_touched = |(device, seat): &(DeviceId, &Seat)| {
-            new.is_deleted() || self.dropped.contains(device) || self.given_roles.contains(&seat.user)
+            touches_all || self.dropped.contains(device) || self.given_roles.contains(&seat.user)
         };
         let newcomers = new.seats().filter(|(_, seat)| seat.joined == epoch);
         let seats = old.seats().filter(is_touched).chain(newcomers);

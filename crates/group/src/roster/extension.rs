@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, UserId};
 
+use super::ownership::Ownership;
 use super::{Spare, Subject, Unseen};
 use crate::chapter::Bookmark;
 use crate::{LinkTerms, Renewals};
@@ -30,6 +31,7 @@ pub(crate) struct Standing {
 pub(crate) struct Sixth {
     /// The group's first epoch under these rules or later ones.
     pub since: u64,
+    pub ownership: Ownership,
 }
 
 /// What version 5 has added.

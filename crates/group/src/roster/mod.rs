@@ -6,6 +6,7 @@ mod checkpoint;
 mod draft;
 mod extension;
 mod link_users;
+mod ownership;
 mod pardon;
 mod past;
 mod precedence;
@@ -24,6 +25,7 @@ pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
 use extension::{Extension, Fifth, Fourth, Sixth, Standing};
+pub use ownership::DELETED_KEPT_S;
 pub(crate) use past::Past;
 pub use precedence::Subject;
 pub use recovery_keys::has_room_for_key;
@@ -271,7 +273,9 @@ impl Roster {
     pub fn access(&self, device: DeviceId) -> Access {
         match self.seat(device) {
             Some(seat) if !self.is_deleted() => match (seat.kind, self.role(seat.user)) {
-                (SeatKind::Device, Some(Role::Editor | Role::Admin)) => Access::Write,
+                (SeatKind::Device, Some(Role::Editor | Role::Admin)) if self.kept_until().is_none() => {
+                    Access::Write
+                }
                 (SeatKind::Device, _) => Access::Read,
                 _ => Access::Epochs,
             },
@@ -437,12 +441,5 @@ impl Roster {
     pub(crate) fn authorise(&self, author: DeviceId, needed: Role) -> Result<UserId, Reason> {
         let seat = self.seat(author).filter(|seat| seat.kind == SeatKind::Device).ok_or(Reason::NotMember)?;
         if self.role(seat.user) >= Some(needed) { Ok(seat.user) } else { Err(Reason::NotAllowed) }
-    }
-
-    /// An admin without a seat could not act, so it does not count.
-    fn keep_an_admin_besides(&self, user: UserId) -> Result<(), Reason> {
-        let is_admin = |user| self.role(user) == Some(Role::Admin);
-        let has_other = || self.seats.values().any(|seat| seat.user != user && is_admin(seat.user));
-        if !is_admin(user) || has_other() { Ok(()) } else { Err(Reason::LastAdmin) }
     }
 }

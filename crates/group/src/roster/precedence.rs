@@ -24,6 +24,9 @@ pub enum Subject {
     /// Any removal that ends the open links.
     EndOfLinks,
     Name(UserId),
+    /// Who owns the group.
+    Owner,
+    Undeletion,
 }
 
 impl Action {
@@ -46,7 +49,11 @@ impl Action {
             Action::CreateInvite { package, .. } | Action::CreateInviteOnTerms { package, .. } => {
                 subjects.extend(package.device().map(Subject::Link).into_iter().chain([Subject::EndOfLinks]))
             }
-            Action::Delete => subjects.push(Subject::AnyAdmission),
+            Action::Delete => subjects.extend([Subject::AnyAdmission, Subject::Undeletion]),
+            Action::Undelete => subjects.push(Subject::Undeletion),
+            Action::SetOwner(user) => {
+                subjects.extend([Subject::Admission(*user), Subject::Role(*user), Subject::Owner])
+            }
             _ => {}
         }
         subjects
@@ -61,6 +68,8 @@ impl Action {
             | Action::SetRole { .. }
             | Action::CreateInvite { .. }
             | Action::CreateInviteOnTerms { .. }
+            | Action::SetOwner(_)
+            | Action::Undelete
             | Action::Delete => Some(Role::Admin),
             Action::SetTitle { .. } => Some(Role::Editor),
             Action::Leave | Action::SetName { .. } => Some(Role::Viewer),

@@ -23,14 +23,14 @@ impl Roster {
     pub(super) fn removal(&self, author: DeviceId, action: &Action) -> Option<Result<Removal, Reason>> {
         Some(match action {
             Action::RemoveUser(user) => {
-                self.authorise(author, Role::Admin).and_then(|_| self.removal_of_user(*user))
+                self.authorise(author, Role::Admin).and_then(|asker| self.removal_of_user(asker, *user))
             }
             Action::RemoveUserKeepingLinks(user) => self
                 .authorise(author, Role::Admin)
-                .and_then(|_| Ok(Removal { ends_links: false, ..self.removal_of_user(*user)? })),
+                .and_then(|asker| Ok(Removal { ends_links: false, ..self.removal_of_user(asker, *user)? })),
             Action::Leave => self
                 .authorise(author, Role::Viewer)
-                .and_then(|user| Ok(self.by_own_wish(user, self.removal_of_user(user)?))),
+                .and_then(|user| Ok(self.by_own_wish(user, self.removal_of_user(user, user)?))),
             Action::RemoveDevice(device) => self.removal_of_device(author, *device),
             Action::Revoke(revocation) => self.removal_by_revocation(revocation, self.honours(revocation)),
             Action::RevokeInvite(link) => self.authorise(author, Role::Admin).and_then(|_| {
@@ -85,9 +85,9 @@ impl Roster {
         revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation) && revocation.is_signed()
     }
 
-    fn removal_of_user(&self, user: UserId) -> Result<Removal, Reason> {
+    fn removal_of_user(&self, asker: UserId, user: UserId) -> Result<Removal, Reason> {
         self.role(user).ok_or(Reason::UnknownTarget)?;
-        self.keep_an_admin_besides(user)?;
+        self.may_unmake(asker, user)?;
         let seats = self.seats_of(user).map(|(device, _)| device).collect();
         Ok(Removal { seats, user: Some(user), ends_links: true, ..Removal::default() })
     }
@@ -98,6 +98,9 @@ impl Roster {
             self.seat(device).filter(|seat| seat.kind != SeatKind::Invite).ok_or(Reason::UnknownTarget)?.user;
         if asker != user {
             self.authorise(author, Role::Admin)?;
+            if self.owner() == Some(user) {
+                return Err(Reason::Owner);
+            }
         }
         let linked = self.seats_of(user).filter(|(_, seat)| seat.linked_by.contains(&device));
         let spared: Vec<_> = linked.map(|(linked, _)| linked).collect();
@@ -167,6 +170,7 @@ impl Draft<'_> {
         }
         if let Some(user) = removal.user {
             self.roster.users.remove(&user);
+            self.end_ownership_of(user);
             self.roster.standing.extension.iter_mut().for_each(|extension| _ = extension.names.remove(&user));
             self.roster.removed_in.insert(user, self.before.epochs);
             self.note_change(Subject::Removal(user));

@@ -19,7 +19,10 @@ pub fn rules_in_use(own: u16, features: Features) -> u16 {
 impl Action {
     /// The first rules that know it. A device that follows only older ones could not read an epoch that held it.
     pub fn first_rules(&self) -> u16 {
-        1
+        match self {
+            Action::SetOwner(_) | Action::Undelete => 6,
+            _ => 1,
+        }
     }
 }
 
@@ -96,7 +99,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn take_up_sixth(&mut self) {
-        self.roster.standing.sixth = Some(Box::new(Sixth { since: self.before.epochs }));
+        self.roster.standing.sixth = Some(Box::new(Sixth { since: self.before.epochs, ..Sixth::default() }));
     }
 
     pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {

@@ -11,6 +11,7 @@ mod invites;
 mod limits;
 mod link_users;
 mod mailbox;
+mod owners;
 mod past;
 mod platforms;
 mod random;

@@ -83,7 +83,9 @@ impl Group {
             Some(seat) if !member.lacks_standby() => seat.keyed_unix_s,
             _ => 0,
         };
+        summary.ownership.follow(roster, status);
         self.is_summary_stored = false;
+        self.show();
     }
 
     /// The device is a member from this epoch on.

@@ -27,14 +27,15 @@ const ATTEMPTS_PER_RELAY: u32 = 4;
 pub(crate) enum Founders<'a> {
     /// Relays do not check the key, so that its replacement cannot void a board that the app already has.
     Alone,
-    With(&'a [(Lookup, Role)]),
+    /// With the group's owner, who is the founder or among them.
+    With(&'a [(Lookup, Role)], Option<UserId>),
 }
 
 impl<'a> Founders<'a> {
     pub fn others(self) -> &'a [(Lookup, Role)] {
         match self {
             Founders::Alone => &[],
-            Founders::With(members) => members,
+            Founders::With(members, _) => members,
         }
     }
 }
@@ -55,8 +56,11 @@ impl Group {
         }
         actions.extend(unchecked.map(Action::AddDevice));
         let (mut offered, mut bytes) = (Map::default(), 0);
+        let owner = if let Founders::With(_, owner) = founders { owner } else { None };
         for (lookup, role) in members {
-            if let Some(directory) = lookup.directory.get().filter(|found| !found.devices().is_empty())
+            // An owner may have nothing but its recovery key.
+            let is_usable = |found: &&Directory| !found.devices().is_empty() || owner == Some(lookup.user);
+            if let Some(directory) = lookup.directory.get().filter(is_usable)
                 && bytes < MAX_INTENT_BYTES_PER_EPOCH
             {
                 let add = directory.add(*role, unix_s, context.host.rng());
@@ -68,6 +72,7 @@ impl Group {
                 actions.push(add);
             }
         }
+        actions.extend(owner.map(Action::SetOwner));
         let (member, value) =
             Member::create_under(context.rules_in_use(), identity, actions, unix_s, context.host.rng())
                 .map_err(|error| Error::Invalid(error.to_string()))?;

@@ -196,7 +196,7 @@ impl Group {
 
     /// Whether the device has been invited back, and has yet to join or to do what it can by itself for that.
     pub fn is_returning(&self) -> bool {
-        self.info().status == Status::Removed && self.is_getting_in()
+        self.info().status == Status::Removed && self.is_getting_in() || self.may_be_undeleted()
     }
 
     /// The same for any group to which it has been invited.

@@ -16,7 +16,9 @@ mod lead_in;
 mod leaving;
 mod lockout;
 mod nudge;
+mod offboarding;
 mod own_devices;
+mod ownership;
 mod parting_keys;
 mod precedence;
 mod reclaiming;
@@ -43,6 +45,8 @@ pub(super) use key_search::KeyUse;
 use lead_in::LeadIn;
 use lockout::Lockout;
 use nudge::Nudge;
+pub(super) use offboarding::Visit;
+use ownership::Ownership;
 use replica::Replica;
 use serde::{Deserialize, Serialize};
 use tessellate_group::{ContentKey, Directory, KeyLink, Mail, Member, Roots};
@@ -56,6 +60,7 @@ use wishes::Wish;
 use super::account::{Account, sign_mail};
 use super::changes::Changes;
 use super::lookups::Lookups;
+use super::offboarding::Offboardings;
 use super::pacing::Pacing;
 use super::{ChangeId, Event, GroupInfo, Host, Settings, Status};
 use crate::rows::Table;
@@ -63,6 +68,9 @@ use crate::rows::Table;
 pub(super) struct Group {
     summary: Summary,
     is_summary_stored: bool,
+    /// While the group is deleted and kept: its info as boards and the app know it.
+    shown: Option<Box<GroupInfo>>,
+    is_reported_kept: bool,
     is_watched: bool,
     replica: Option<Box<Replica>>,
     catch_up: CatchUp,
@@ -115,6 +123,8 @@ pub(super) struct Summary {
     /// The device has asked for the seats that it can give to recovery keys, as no release before 0.8 did.
     #[serde(deserialize_with = "crate::rows::or_default")]
     has_looked_for_keys: bool,
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    ownership: Ownership,
 }
 
 /// The rest of the device, as a group sees it.
@@ -125,6 +135,7 @@ pub(super) struct Context<'a> {
     pub changes: &'a mut Changes,
     pub lookups: &'a mut Lookups,
     pub pacing: &'a mut Pacing,
+    pub offboardings: &'a mut Offboardings,
     pub events: &'a mut VecDeque<Event>,
     pub next_move_for_welcome: &'a mut Time,
     pub is_mail_read: bool,
@@ -135,9 +146,11 @@ pub(super) struct Context<'a> {
 impl Group {
     pub fn new(mut summary: Summary) -> Group {
         summary.info.is_title_stale = summary.is_title_stale;
-        Group {
+        let mut group = Group {
             summary,
             is_summary_stored: true,
+            shown: None,
+            is_reported_kept: false,
             is_watched: false,
             replica: None,
             catch_up: CatchUp::default(),
@@ -156,7 +169,10 @@ impl Group {
             lockout: None,
             checkpoint: None,
             gathering: None,
-        }
+        };
+        group.show();
+        group.is_reported_kept = group.is_kept();
+        group
     }
 
     /// A group of which the device knows only the id.
@@ -173,6 +189,8 @@ impl Group {
             is_leaving: false,
             is_title_stale: false,
             needs_upgrade: false,
+            owner: None,
+            kept_until_unix_s: None,
         };
         let summary = Summary {
             info,
@@ -185,6 +203,7 @@ impl Group {
             mailed_links: Vec::new(),
             was_cleared_with_user: false,
             has_looked_for_keys: false,
+            ownership: Ownership::default(),
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
@@ -248,6 +267,10 @@ impl Group {
     /// Keeps only that the group ended for this device, and in which epoch. Otherwise an old invitation and
     /// the Welcome that relays still hold would bring it back.
     pub fn clear(&mut self, host: &dyn Host, account: &Account) {
+        if self.is_kept() {
+            return self.summary_mut().ownership.is_cleared = true;
+        }
+        self.summary.ownership = Ownership::default();
         let GroupInfo { group, status, epoch, .. } = *self.info();
         let roots = (status == Status::Removed).then(|| Box::new(self.roots(host, account)));
         self.summary.was_cleared_with_user = self.has_kept_user(host, account);
@@ -264,7 +287,7 @@ impl Group {
     }
 
     pub fn is_cleared(&self) -> bool {
-        self.info().status != Status::Joining && !self.holds_an_epoch()
+        self.info().status != Status::Joining && !self.holds_an_epoch() || self.summary.ownership.is_cleared
     }
 
     fn holds_an_epoch(&self) -> bool {
@@ -323,6 +346,9 @@ impl Group {
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_connected();
         }
+        if self.is_kept() {
+            self.sync();
+        }
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, reply: EpochReply) {
@@ -352,6 +378,7 @@ impl Group {
             EpochReply::Denied(Denial::NotMember { epoch }) => {
                 self.handle_relay_epoch(context, epoch);
                 self.handle_no_seat(context, epoch);
+                self.handle_lapse(context, epoch);
                 if self.info().status == Status::Member {
                     self.catch_up.handle_answer(context.host);
                 }
@@ -407,8 +434,10 @@ impl Group {
 
     /// Does whatever can be done now, and returns when to be called again without further input.
     pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
+        self.review_keeping(context);
+        let offboard_at = self.advance_offboardings(context);
         let deadlines = match self.info().status {
-            _ if self.info().needs_upgrade => Vec::new(),
+            _ if self.info().needs_upgrade || self.has_lapsed(context.host) => Vec::new(),
             Status::Creating => vec![self.advance_creation(context)],
             Status::Member => vec![
                 self.advance_lockout(context),
@@ -433,11 +462,13 @@ impl Group {
         }
         if self.info().status != Status::Creating
             && !self.wishes.values().any(|wish| wish.goal.is_in_every_group())
+            && !(self.is_seated() && context.offboardings.involve(self.id()))
         {
             context.pacing.finish(self.id());
         }
+        self.show();
         let write_at = self.store(context.host);
-        deadlines.into_iter().chain([write_at]).flatten().min()
+        deadlines.into_iter().chain([write_at, offboard_at]).flatten().min()
     }
 
     /// Returns when the MLS state is due to be written, if that is left for later.

@@ -224,6 +224,7 @@ impl Group {
             {
                 return Ok(None);
             }
+            Wish { goal: Goal::Act(action), .. } if self.is_too_old_for(action) => return Ok(None),
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
@@ -410,6 +411,7 @@ impl Goal {
             | Goal::Act(
                 Action::RemoveUser(user)
                 | Action::RemoveUserKeepingLinks(user)
+                | Action::SetOwner(user)
                 | Action::SetRole { user, .. },
             ) => {
                 if *user == own_user {
@@ -419,7 +421,9 @@ impl Goal {
                 }
             }
             Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
-            Goal::Act(Action::Leave | Action::Delete) | Goal::CheckRecoveryKey => Lane::Everything,
+            Goal::Act(Action::Leave | Action::Delete | Action::Undelete) | Goal::CheckRecoveryKey => {
+                Lane::Everything
+            }
             Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
                 Lane::Invites
             }

@@ -65,6 +65,7 @@ impl Group {
         let fresh = unix_s.saturating_sub(age.as_secs())..unix_s.saturating_add(2 * EPOCH_DATE_TOLERANCE_S);
         let keyed = self.summary.keyed_unix_s;
         self.info().status == Status::Member
+            && !self.is_kept()
             && keyed != u64::MAX
             && !fresh.contains(&keyed)
             && self.wishes.is_empty()

@@ -51,6 +51,7 @@ use retention::allowances::Allowances;
 pub use retention::allowances::charge_token;
 use retention::cut_queue::CutQueue;
 use retention::erasing::Erasing;
+use retention::lapses::Lapses;
 use retention::reserve::Reserve;
 use retention::reserve_share::ReserveShare;
 use retention::shedding::Shedding;
@@ -114,6 +115,7 @@ pub struct Owner<S> {
     /// While a late answer to a pull is being stored: the boards that it has added to.
     late_boards: Option<Vec<BoardId>>,
     erasing: Erasing,
+    lapses: Lapses,
     shedding: Shedding,
     cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
@@ -147,6 +149,7 @@ impl<S: Store> Owner<S> {
             late_boards: None,
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
+            lapses: Lapses::default(),
             pledges: Pledges::open(&shared.store),
             reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
@@ -459,6 +462,7 @@ impl<S: Store> Owner<S> {
         self.forget_old_joins();
         self.last_sent.tick(&mut self.shared.store, self.shared.cx.clock.unix_s);
         self.tend_cuts();
+        self.tend_lapses();
         self.erasing.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);
         self.tend_bucket();

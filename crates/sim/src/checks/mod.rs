@@ -6,6 +6,7 @@ mod epochs;
 mod keys;
 mod logs;
 mod news;
+mod owners;
 mod removal;
 mod removers;
 mod secrecy;
@@ -31,6 +32,7 @@ pub use self::keys::held_keys;
 use self::logs::Logs;
 use self::news::Listings;
 pub use self::news::NEWS_NONCE;
+use self::owners::Owners;
 use self::removal::Removals;
 use self::removers::Removers;
 pub use self::secrecy::PLAINTEXT;
@@ -54,6 +56,7 @@ pub struct Checks {
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
+    pub owners: Owners,
     pub removals: Removals,
     pub removers: Removers,
     pub trims: Trims,
@@ -76,6 +79,7 @@ impl Checks {
             may_snapshots_be_wrong: false,
             edits: Edits::default(),
             secrecy: Secrecy::default(),
+            owners: Owners::default(),
             removals: Removals::default(),
             removers: Removers::default(),
             trims: Trims::default(),
@@ -269,6 +273,7 @@ impl Checks {
                 self.epochs.see_event(device, event);
                 self.secrecy.see_event(device, core, event);
                 self.keys.see_event(device, core, event);
+                self.owners.see_event(device, core, event);
                 self.trims.see_event(device, core, event);
                 if let membership::Event::Epoch { group, .. } = event {
                     self.removals.see_epoch_entered(core, *group);

@@ -162,6 +162,7 @@ impl World {
         change: Change,
     ) -> Result<ChangeId, membership::Error> {
         self.note(format_args!("{:?} ASKS {group:?} {change:?}", device));
+        self.checks.owners.see_asked(self.user(device), group, &change);
         let asked =
             self.act(device, |core| core.with_membership(|it, host| it.change(host, group, change)))?;
         if let Some(core) = &self.handsets[device.0].core {

@@ -29,6 +29,7 @@ mod moves;
 mod narrow_lines;
 mod one_user;
 mod outcomes;
+mod owners;
 mod pardons;
 mod recovery_keys;
 mod refused_mail;

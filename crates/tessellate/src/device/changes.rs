@@ -107,6 +107,10 @@ fn describe(asked: &Asked) -> String {
         Asked::Change(Change::RevokeInvite { invite }) => format!("invite revoke {invite}"),
         Asked::Change(Change::Leave) => "group leave".into(),
         Asked::Change(Change::Delete) => "group delete".into(),
+        Asked::Change(Change::Undelete) => "group undelete".into(),
+        Asked::Change(Change::SetOwner { user }) => format!("group owner {user}"),
+        Asked::Offboard { user, successor: None } => format!("offboard {user}"),
+        Asked::Offboard { user, successor: Some(next) } => format!("offboard {user} --successor {next}"),
         _ => "unknown".into(),
     }
 }

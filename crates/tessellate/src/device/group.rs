@@ -8,6 +8,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::json;
 use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Role, Status, UserId};
 
+use super::owning;
 use super::session::{NotConfirmed, Session, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
 
@@ -18,7 +19,12 @@ pub enum Command {
         /// Only members can read it
         #[arg(long, default_value = "")]
         title: String,
+        /// A further admin, whom no other can remove or demote, and who can take back a deletion
+        #[arg(long, value_name = "USER")]
+        owner: Option<UserId>,
     },
+    /// Give the group an owner, or as its owner pass it on. Devices of release 0.7 in it then need an upgrade
+    Owner { group: GroupId, user: UserId },
     /// Add users, who need not be online
     Add {
         group: GroupId,
@@ -47,6 +53,8 @@ pub enum Command {
     Leave { group: GroupId },
     /// End the group for every member
     Delete { group: GroupId },
+    /// As the group's owner, take back its deletion within 30 days
+    Undelete { group: GroupId },
     /// Sync, then print the epoch, its fingerprint and the members
     Status {
         group: GroupId,
@@ -78,10 +86,13 @@ pub enum RoleName {
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Create { title } => {
+            Command::Create { title, owner } => {
                 // So that a device which has been revoked makes no group. One is made even if relays turn the
                 // device away for now, and its own wait reports that.
                 _ = session.prepare_account().await;
+                if let Some(owner) = owner {
+                    return owning::create(session, &title, owner).await;
+                }
                 let (group, created) = session.client.create_group(&title)?;
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))
             }
@@ -93,6 +104,8 @@ impl Command {
             Command::Rotate { group } => session.commit(group, Group::rotate).await,
             Command::Leave { group } => leave(session, group).await,
             Command::Delete { group } => session.commit(group, Group::delete).await,
+            Command::Undelete { group } => owning::undelete(session, group).await,
+            Command::Owner { group, user } => owning::set_owner(session, group, user).await,
             Command::Status { group, format } => {
                 let board = session.client.group(group).open_board()?;
                 let synced = async {
@@ -256,10 +269,16 @@ async fn prepare_for_retry(
     Ok((group, changed.map(|user| (*user, after.get(user).copied())).collect()))
 }
 
+fn role_name(role: Role, is_owner: bool) -> String {
+    if is_owner { "owner".into() } else { output::name(role) }
+}
+
 fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
     let (info, members) = (group.info()?, group.members()?);
     let info = info.as_ref().filter(|info| info.status != Status::Joining);
-    let roles = members.iter().map(|member| (member.user.to_string(), json!(output::name(member.role))));
+    let roles = members
+        .iter()
+        .map(|member| (member.user.to_string(), json!(role_name(member.role, member.is_owner))));
     let mut status = json!({
         "title": info.map(|info| &info.title),
         "epoch": info.map(|info| info.epoch),
@@ -268,6 +287,9 @@ fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
         "roles": roles.collect::<serde_json::Map<_, _>>(),
         "devices": members.iter().map(|member| member.devices.len()).sum::<usize>(),
     });
+    if let Some(owner) = info.and_then(|info| info.owner) {
+        status["owner"] = json!(owner);
+    }
     for member in members.iter().filter(|member| !member.name.is_empty()) {
         status["names"][member.user.to_string()] = json!(member.name);
     }
@@ -277,23 +299,29 @@ fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
     for field in ["title", "epoch", "fingerprint", "devices"] {
         output::line(format_args!("{field}\t{}", output::cell(&status[field])))?;
     }
-    members
-        .iter()
-        .try_for_each(|member| output::line(format_args!("{}\t{}", output::name(member.role), member.user)))
+    members.iter().try_for_each(|member| {
+        output::line(format_args!("{}\t{}", role_name(member.role, member.is_owner), member.user))
+    })
 }
 
 fn print_list(session: &Session, format: Format) -> anyhow::Result<()> {
     let groups = session.client.groups()?.into_iter();
     let rows = groups
         .filter(|info| matches!(info.status, Status::Creating | Status::Member) && !info.is_leaving)
-        .map(|info| json!({ "group": info.group, "role": info.role.map(output::name), "title": info.title }));
+        .map(|info| {
+            let role = info.role.map(|role| role_name(role, info.owner == Some(session.client.user())));
+            json!({ "group": info.group, "role": role, "title": info.title })
+        });
     format.table(&["group", "role", "title"], rows)
 }
 
 fn print_former(session: &Session, format: Format) -> anyhow::Result<()> {
     let groups = session.client.groups()?.into_iter();
-    let rows = groups
-        .filter(|info| matches!(info.status, Status::Removed | Status::Deleted))
-        .map(|info| json!({ "group": info.group, "status": output::name(info.status), "title": info.title }));
+    let rows = groups.filter(|info| matches!(info.status, Status::Removed | Status::Deleted)).map(|info| {
+        let mut row =
+            json!({ "group": info.group, "status": output::name(info.status), "title": info.title });
+        info.kept_until_unix_s.into_iter().for_each(|date| row["kept_until"] = json!(date));
+        row
+    });
     format.table(&["group", "status", "title"], rows)
 }

@@ -8,6 +8,7 @@ mod changes;
 mod group;
 mod invite;
 mod keys;
+mod owning;
 mod salvage;
 mod session;
 mod transfer;
@@ -42,6 +43,8 @@ pub enum Command {
     RecoveryKey(Family<account::RecoveryKeyCommand>),
     /// Create groups and change their members
     Group(Family<group::Command>),
+    /// Remove a user from every group that this user owns
+    Offboard(WithSession<owning::Offboard>),
     /// Make and use invite links
     Invite(Family<invite::Command>),
     /// Read and edit a group's board
@@ -76,6 +79,9 @@ impl Command {
             }
             Command::Sync(session) => Session::resume(&home, session, Session::sync_with_attachments).await,
             Command::Changes(WithSession { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session).await).await
+            }
+            Command::Offboard(WithSession { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }
             Command::Device(Family { command, session }) => command.run(&home, session).await,

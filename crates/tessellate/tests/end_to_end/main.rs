@@ -26,6 +26,7 @@ mod node_folders;
 mod old_stores;
 mod operations;
 mod outsiders;
+mod owners;
 mod packaging;
 mod platforms;
 mod presence;

@@ -40,9 +40,13 @@ export function Share({ client, board, info, people, onClose }: Props) {
                 <Avatar user={user} name={name} />
                 <span className="grow">
                   <bdi>{name}</bdi> {isSelf && '(you)'} <code title={user}>{user.slice(0, 8)}</code>
-                  {nextRole && nextRole !== role && <small className="waiting">Still “{ROLES[role]}”</small>}
+                  {nextRole && nextRole !== role && role !== 'owner' && (
+                    <small className="waiting">Still “{ROLES[role]}”</small>
+                  )}
                 </span>
-                {ofType(waiting, 'remove').some((asked) => asked.user === user) ? (
+                {role === 'owner' ? (
+                  <small title="No admin can remove the owner, who can also take back a deletion">Owner</small>
+                ) : ofType(waiting, 'remove').some((asked) => asked.user === user) ? (
                   <small className="waiting">Not removed yet</small>
                 ) : isAdmin && !isSelf ? (
                   <span className="row controls">

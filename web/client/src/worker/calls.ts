@@ -21,6 +21,7 @@ import { makeAttachmentCalls } from './attachment-calls.js';
 import { type Change, type Core, type Started, rethrowTrap } from './core.js';
 import type { Lists } from './lists.js';
 import type { OpenBoard } from './open-board.js';
+import { makeOwnerCalls } from './owner-calls.js';
 import type { CallDriver, Repeatable } from './repeatable.js';
 import type { Once } from './started-calls.js';
 import { makeVersionCalls } from './versions.js';
@@ -145,6 +146,7 @@ export function makeCalls(
     exportBoard: (board: BoardId, acceptsOwnCopy: boolean) => openBoard(board).export(acceptsOwnCopy),
     refusedEdits: (board: BoardId) => driver.core.refusedEdits(board),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
+    ...makeOwnerCalls(driver, once),
     ...makeVersionCalls(driver, openBoard, once, callerGone),
 
     followList: async (space: SpaceId) => {

@@ -79,12 +79,14 @@ export type Change =
   | { remove: UserId }
   | { removeKeepingInvites: UserId }
   | { setRole: [UserId, Role] }
+  | { setOwner: UserId }
   | { rename: string }
   | { setName: string }
   | { revokeInvite: string }
   | 'rotate'
   | 'leave'
-  | 'delete';
+  | 'delete'
+  | 'undelete';
 
 /** What wasm-bindgen throws while an earlier call has not returned, as in a worker that was paused and is being ended. */
 const CUT_SHORT = 'recursive use of an object';

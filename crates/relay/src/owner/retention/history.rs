@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tessellate_group::{Access, Roster};
+use tessellate_group::Roster;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::hold::Hold;
 use tessellate_wire::log::{Head, Heads, LogId, Records, head_of, records_under};
@@ -88,9 +88,8 @@ impl History {
         self.joined.retain(|_, joined| *joined > oldest);
         if !self.objectors.is_empty() {
             self.users = roster.seats().map(|(device, seat)| (device, seat.user)).collect();
-            let writers = self.users.iter().filter(|(device, _)| roster.access(**device) == Access::Write);
             let writers: BTreeSet<(u64, UserId)> =
-                writers.map(|(device, user)| (self.joined(*device), *user)).collect();
+                roster.regular_writers().map(|(device, seat)| (self.joined(device), seat.user)).collect();
             self.second_writer_joined = writers.iter().take(2).next_back().map_or(0, |(joined, _)| *joined);
             // Writers answer no objection whose author they do not know. It must not stand in for one that they would.
             let is_known =

@@ -11,6 +11,7 @@ pub mod erasures;
 mod grafts;
 pub mod history;
 pub mod joins;
+pub mod lapses;
 pub mod lift_questions;
 mod objections;
 mod orphans;

@@ -7,7 +7,7 @@
 //! for as long as the records under it are. Only its blob is freed. But a few stay in force for the writers among their
 //! users, who could not otherwise check what a later one has made of their edits.
 
-use tessellate_group::{Access, Role, Roster};
+use tessellate_group::{Role, Roster};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
@@ -192,6 +192,5 @@ impl<S: Store> Shared<S> {
 /// The epoch since which each user that has a writing device has been a member.
 pub(super) fn writers_joinings(roster: &Roster) -> Map<UserId, u64> {
     let joined = roster.joinings();
-    let writers = roster.seats().filter(|(device, _)| roster.access(*device) == Access::Write);
-    writers.filter_map(|(_, seat)| Some((seat.user, *joined.get(&seat.user)?))).collect()
+    roster.regular_writers().filter_map(|(_, seat)| Some((seat.user, *joined.get(&seat.user)?))).collect()
 }

@@ -1,6 +1,5 @@
 //! A board's snapshots, the two notices that confirm each, and skipping what peers have dropped under them.
 
-use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, Run, head_of};
@@ -123,9 +122,9 @@ impl<S: Store> Shared<S> {
         let roster =
             self.with_epochs(|epochs, host| (!is_alone).then(|| epochs.roster(host, board.group))?);
         let shared = roster.filter(|roster| {
-            let mut writers =
-                roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
-            writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
+            let own = roster.seat(author).filter(|seat| Some(seat.user) == roster.owner());
+            let mut writers = roster.regular_writers().map(|(_, seat)| seat).chain(own);
+            writers.next().is_some_and(|first| writers.any(|other| other.user != first.user))
         });
         let checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
         let is_unchecked = is_presented

@@ -1,0 +1,184 @@
+//! One group's share of an offboarding.
+//!
+//! The device may have been away for months, and its relay may lie. So it trusts its roster only once a majority has
+//! said that there is no newer epoch. It then asks for what is missing, until the roster shows it.
+
+use tessellate_device_base::timers::{FIRST_RETRY, LONGEST_RETRY};
+use tessellate_group::{Action, Reason, Role};
+use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{RelayId, Time, Topic, UserId};
+
+use super::{Context, Goal, Group, ask};
+use crate::changes::Part;
+use crate::offboarding::Offboarding;
+use crate::question::Question;
+use crate::retry::Retry;
+use crate::{ChangeId, Error, Refused, Status};
+
+/// Another admin's changes can supersede the owner's.
+const MAX_ATTEMPTS: u8 = 8;
+const QUESTIONS_PER_RELAY: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Visit {
+    question: Option<Question>,
+    retry: Retry,
+    is_roster_confirmed: bool,
+    /// The group had an admin besides its owner while the user was in it.
+    had_admin: bool,
+    attempts: u8,
+}
+
+enum Step {
+    /// With the time at which to be advanced again.
+    Waiting(Option<Time>),
+    Ended(Part),
+}
+
+impl Group {
+    /// The device may not have heard that its user has been made the owner.
+    pub fn may_be_owned(&self) -> bool {
+        self.is_seated() || self.info().status != Status::Deleted && self.may_be_users()
+    }
+
+    pub fn begin_visit(&mut self) -> Visit {
+        if !self.is_seated() {
+            self.sync();
+        }
+        Visit::default()
+    }
+
+    pub(super) fn advance_offboardings(&mut self, context: &mut Context) -> Option<Time> {
+        let (id, mut deadline) = (self.id(), None);
+        let mut open = std::mem::take(&mut context.offboardings.0);
+        for (change, offboarding) in &mut open {
+            let Some(mut visit) = offboarding.visits.as_mut().and_then(|all| all.remove(&id)) else {
+                continue;
+            };
+            match self.visit(context, *change, offboarding, &mut visit) {
+                Step::Waiting(at) => {
+                    deadline = deadline.into_iter().chain(at).min();
+                    offboarding.visits.get_or_insert_default().insert(id, visit);
+                }
+                Step::Ended(Part::Done) => {}
+                Step::Ended(part) => {
+                    context.changes.add_part(context.host, *change);
+                    context.events.extend(context.changes.end_part(context.host, *change, part));
+                }
+            }
+        }
+        context.offboardings.0 = open;
+        deadline
+    }
+
+    fn visit(
+        &mut self,
+        context: &mut Context,
+        change: ChangeId,
+        offboarding: &mut Offboarding,
+        visit: &mut Visit,
+    ) -> Step {
+        let (id, own) = (self.id(), context.account.identity().user());
+        let failed = |why: &dyn ToString| {
+            Step::Ended(Part::Refused(Refused(format!("in group {id}: {}", why.to_string()))))
+        };
+        let is_owned = self.info().owner == Some(own);
+        match self.info().status {
+            _ if self.info().needs_upgrade => return failed(&Error::NeedsUpgrade),
+            Status::Forked if is_owned => return failed(&Error::Forked),
+            Status::Removed if is_owned && context.account.is_revoked() => return failed(&Reason::Revoked),
+            Status::Creating => return Step::Waiting(None),
+            Status::Joining | Status::Removed if self.awaits_seat() => return Step::Waiting(None),
+            Status::Member if self.has_lapsed(context.host) => {
+                offboarding.has_found_owned |= is_owned;
+                return Step::Ended(Part::Done);
+            }
+            Status::Member => {}
+            _ => return Step::Ended(Part::Done),
+        }
+        if !context.pacing.may_start(id, context.host.clock().now) {
+            return Step::Waiting(None);
+        }
+        if !self.confirm_roster(context, visit) {
+            return Step::Waiting(Some(visit.retry.at()));
+        }
+        let (user, successor) = (offboarding.user, offboarding.successor.filter(|other| *other != own));
+        offboarding.has_found_owned |= is_owned;
+        if !is_owned {
+            return Step::Ended(Part::Done);
+        }
+        if self.catch_up.is_behind() || self.is_replacing(user, successor) {
+            return Step::Waiting(None);
+        }
+        let Some(member) = self.member(context.host, context.account) else {
+            return failed(&"its state cannot be loaded");
+        };
+        let roster = member.roster();
+        let admins = || roster.users().filter(|(other, role)| *role == Role::Admin && *other != own);
+        let is_in = roster.role(user).is_some();
+        visit.had_admin |= is_in && admins().next().is_some();
+        let heir = successor.filter(|_| visit.had_admin && admins().all(|(admin, _)| admin == user));
+        let heir = heir.map(|heir| (heir, roster.role(heir).is_some()));
+        match heir {
+            None if !is_in => return Step::Ended(Part::Done),
+            // Nobody could prepare the boards for a newcomer.
+            Some((user, false)) if !is_in && self.is_kept() => {
+                let why = Refused(format!("group {id} is deleted; add it there if you take that back"));
+                return Step::Ended(Part::NotAdded { user, why });
+            }
+            _ if visit.attempts < MAX_ATTEMPTS => visit.attempts += 1,
+            _ if is_in => return failed(&"the user could not be removed"),
+            _ => return failed(&"the successor could not be made an admin"),
+        }
+        // The roster shows how these have ended, so a refusal is no part of the change.
+        if is_in {
+            self.wish(context, Goal::Act(Action::RemoveUser(user)), None);
+        }
+        match heir {
+            Some((user, true)) => {
+                self.wish(context, Goal::Act(Action::SetRole { user, role: Role::Admin }), None);
+                self.wish(context, Goal::SeatRecoveryKey(user), Some(change));
+            }
+            Some((user, false)) if !self.is_kept() => {
+                self.wish(context, Goal::Add { user, role: Role::Admin }, Some(change))
+            }
+            _ => {}
+        }
+        Step::Waiting(None)
+    }
+
+    /// A witness that names a newer epoch makes the device fetch it, and counts from then on.
+    fn confirm_roster(&self, context: &mut Context, visit: &mut Visit) -> bool {
+        let (topic, epoch, host) = (Topic::of_group(self.id()), self.info().epoch, &mut *context.host);
+        if visit.is_roster_confirmed {
+            return true;
+        }
+        let question = *visit.question.get_or_insert_with(|| host.new_question());
+        let agreeing = host.witnesses(topic, question, &|holds| holds.epoch.is_some_and(|it| it <= epoch));
+        visit.is_roster_confirmed = agreeing.len() >= MAJORITY;
+        if !visit.is_roster_confirmed && visit.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            if visit.retry.calls_for_another_relay(QUESTIONS_PER_RELAY) {
+                host.report_stuck();
+            }
+            if visit.retry.attempts() > 1 {
+                // Relays give no witness to a device that has lost its seat.
+                let request = EpochRequest::Fetch { from: epoch + 1, leaf: None };
+                ask(host, self.id(), request);
+            }
+            let others = RelayId::ALL.into_iter().filter(|relay| !agreeing.contains(*relay));
+            host.ask(topic, question, others.collect(), false);
+        }
+        visit.is_roster_confirmed
+    }
+
+    fn is_replacing(&self, user: UserId, successor: Option<UserId>) -> bool {
+        self.wishes.values().any(|wish| match wish.goal {
+            Goal::Act(Action::RemoveUser(removed)) => removed == user,
+            Goal::Act(Action::SetRole { user, .. })
+            | Goal::Add { user, .. }
+            | Goal::SeatRecoveryKey(user) => Some(user) == successor,
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! Taking a user out of every group that this user owns, as one change.
+//!
+//! Only the request is stored. Each group works out from its roster what is left to do, so a restart, a repeated call
+//! and a second device all come to the same.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{GroupId, UserId};
+
+use super::changes::Part;
+use super::group::{Group, Visit};
+use super::refused::OWNS_NOTHING;
+use super::{Asked, ChangeId, Error, Host, Lookup, Membership, Refused};
+use crate::rows::Table;
+
+#[derive(Default)]
+pub(super) struct Offboardings(pub BTreeMap<ChangeId, Offboarding>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Offboarding {
+    pub user: UserId,
+    pub successor: Option<UserId>,
+    #[serde(skip)]
+    lookups: Vec<Lookup>,
+    /// The groups that are left. `None` until both users are known to exist, and the inbox has been read.
+    #[serde(skip)]
+    pub visits: Option<BTreeMap<GroupId, Visit>>,
+    #[serde(skip)]
+    pub has_found_owned: bool,
+}
+
+impl Offboardings {
+    pub fn open(host: &dyn Host) -> Offboardings {
+        Offboardings(host.rows().all(Table::Offboardings).into_iter().collect())
+    }
+
+    pub fn involve(&self, group: GroupId) -> bool {
+        self.0.values().flat_map(|it| &it.visits).any(|visits| visits.contains_key(&group))
+    }
+}
+
+impl Membership {
+    /// Removes the user from every group that this user owns. Where that leaves no admin but the owner, the successor
+    /// becomes one, and is added if need be. While the change waits, the same call returns it again.
+    pub fn offboard(
+        &mut self,
+        host: &mut impl Host,
+        user: UserId,
+        successor: Option<UserId>,
+    ) -> Result<ChangeId, Error> {
+        self.check_owners_allowed(host)?;
+        if user == self.identity().user() || Some(user) == successor {
+            return Err(Error::Invalid("the user who goes can be neither this one nor the successor".into()));
+        }
+        let (changes, open) = (&mut self.shared.changes, &mut self.shared.offboardings.0);
+        if let Some((change, _)) = open.iter().find(|(_, it)| (it.user, it.successor) == (user, successor)) {
+            return Ok(*change);
+        }
+        let change = changes.start(host, None, Asked::Offboard { user, successor });
+        changes.add_part(host, change);
+        let offboarding =
+            Offboarding { user, successor, lookups: Vec::new(), visits: None, has_found_owned: false };
+        host.rows_mut().put(Table::Offboardings.of(&change), &offboarding);
+        open.insert(change, offboarding);
+        Ok(change)
+    }
+
+    /// The groups in which an offboarding is not yet known to hold. Some may turn out to have another owner.
+    pub fn groups_awaiting(&self, offboarding: ChangeId) -> Vec<GroupId> {
+        let is_owned =
+            |group: &&Group| group.is_seated() && group.info().owner == Some(self.identity().user());
+        match self.shared.offboardings.0.get(&offboarding).map(|it| &it.visits) {
+            Some(Some(visits)) => visits.keys().copied().collect(),
+            Some(None) => self.groups.iter().filter(is_owned).map(Group::id).collect(),
+            None => Vec::new(),
+        }
+    }
+
+    pub(super) fn begin_offboardings(&mut self, host: &mut dyn Host) {
+        let waiting = self.shared.offboardings.0.iter().filter(|(_, it)| it.visits.is_none());
+        for change in Vec::from_iter(waiting.map(|(change, _)| *change)) {
+            let is_ready = self.shared.is_mail_fresh(host);
+            let refusal = self.require_active().err().filter(|_| !self.may_act());
+            let Some(it) = self.shared.offboardings.0.get_mut(&change) else { continue };
+            if it.lookups.is_empty() {
+                let users = [it.user].into_iter().chain(it.successor);
+                it.lookups.extend(users.map(|user| self.shared.lookups.want_for_app(user)));
+            }
+            let checked = match refusal {
+                Some(error) => Err(Refused(error.to_string())),
+                None if is_ready && it.lookups.iter().all(Lookup::is_answered) => {
+                    it.lookups.iter().try_for_each(Lookup::require_user)
+                }
+                None => continue,
+            };
+            match checked {
+                Ok(()) => {
+                    let groups = self.groups.touch_where(Group::may_be_owned);
+                    it.visits = Some(groups.map(|group| (group.id(), group.begin_visit())).collect());
+                }
+                Err(why) => self.end_offboarding(host, change, Part::Refused(why)),
+            }
+        }
+    }
+
+    pub(super) fn end_offboardings(&mut self, host: &mut dyn Host) {
+        let is_over = |it: &Offboarding| it.visits.as_ref().is_some_and(BTreeMap::is_empty);
+        let over = self.shared.offboardings.0.iter().filter(|(_, it)| is_over(it));
+        for (change, has_found_owned) in Vec::from_iter(over.map(|(id, it)| (*id, it.has_found_owned))) {
+            let part = match has_found_owned {
+                true => Part::Committed { epoch: 0 },
+                false => Part::Refused(Refused(OWNS_NOTHING.into())),
+            };
+            self.end_offboarding(host, change, part);
+        }
+    }
+
+    fn end_offboarding(&mut self, host: &mut dyn Host, change: ChangeId, part: Part) {
+        self.shared.offboardings.0.remove(&change);
+        host.rows_mut().delete(Table::Offboardings.of(&change));
+        self.shared.events.extend(self.shared.changes.end_part(host, change, part));
+    }
+}

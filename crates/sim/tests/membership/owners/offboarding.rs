@@ -1,0 +1,153 @@
+//! Taking a user out of all the groups that a company owns.
+
+use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::{GroupId, UserId};
+
+use super::{await_status, owned_group, pass_days};
+use crate::support::{Membership, seconds};
+
+fn offboard(world: &mut World, owner: Dev, user: UserId, successor: UserId) -> ChangeId {
+    let asked =
+        world.act(owner, |core| core.with_membership(|it, host| it.offboard(host, user, Some(successor))));
+    asked.unwrap()
+}
+
+fn role(world: &mut World, device: Dev, group: GroupId, user: UserId) -> Option<Role> {
+    world.roster(device, group).into_iter().find(|member| member.user == user).map(|member| member.role)
+}
+
+#[test]
+fn the_successor_becomes_an_admin_only_where_no_other_is_left() {
+    let mut world = World::new(1);
+    let ([ann, bob, cat], (lost, key)) = (world.add_users(), world.add_user());
+    world.await_accounts(&[lost]);
+    world.kill(lost);
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    let alone = owned_group(&mut world, ann, lost, &[]);
+    let with_heir = owned_group(&mut world, ann, lost, &[bob]);
+    let as_editor = owned_group(&mut world, cat, lost, &[ann]);
+    let without = owned_group(&mut world, cat, lost, &[]);
+    let deleted = owned_group(&mut world, ann, lost, &[bob]);
+    let foreign = world.group_of(cat, &[ann]);
+    world.commit(cat, foreign, Change::Add { users: vec![key.user()], role: Role::Admin });
+    world.open(ann, alone);
+    world.save(ann, alone, "work");
+    pass_days(&mut world, 100);
+    world.commit(ann, deleted, Change::Delete);
+    [ann, bob, cat].into_iter().for_each(|device| world.kill(device));
+
+    let company = world.add_device(Enrolment::Recover(key));
+    let change = offboard(&mut world, company, leaver, heir);
+    assert_eq!(world.await_outcome(company, change).unwrap().left_out, []);
+    let groups = [alone, with_heir, as_editor, without, deleted, foreign];
+    let roles = |world: &mut World, user| groups.map(|group| role(world, company, group, user));
+    let admin = Some(Role::Admin);
+    assert_eq!(roles(&mut world, leaver), [None, None, None, None, None, Some(Role::Editor)]);
+    assert_eq!(roles(&mut world, heir), [admin, admin, None, None, admin, None]);
+
+    let epochs = groups.map(|group| world.epoch(company, group));
+    let again = offboard(&mut world, company, leaver, heir);
+    world.await_outcome(company, again).unwrap();
+    assert_eq!(groups.map(|group| world.epoch(company, group)), epochs);
+    world.commit(company, deleted, Change::Undelete);
+    world.kill(company);
+    world.start(bob);
+    world.await_key(bob, alone, "work");
+    world.start(ann);
+    await_status(&mut world, ann, deleted, Status::Removed);
+}
+
+#[test]
+fn it_waits_for_a_majority_across_restarts_and_says_where() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    let mut groups = [(); 3].map(|()| owned_group(&mut world, ann, company, &[bob]));
+    groups.sort();
+    groups.into_iter().for_each(|group| await_status(&mut world, company, group, Status::Member));
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let change = offboard(&mut world, company, leaver, heir);
+    world.run_for(seconds(20));
+    world.restart(company);
+    assert_eq!(offboard(&mut world, company, leaver, heir), change);
+    assert_eq!(world.device(company).membership().groups_awaiting(change), groups);
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.run_until("it has begun", |world| groups.iter().any(|group| !world.is_member(ann, *group)));
+    world.power_off(company);
+    world.start(company);
+    world.await_outcome(company, change).unwrap();
+    for group in groups {
+        world.assert_members(group, &[bob, company]);
+        assert_eq!(world.group(bob, group).unwrap().role, Some(Role::Admin));
+    }
+    world.settle();
+}
+
+#[test]
+fn a_relay_that_hides_an_add_does_not_keep_the_user_in() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [bob, ann].map(|device| world.user(device));
+    let group = owned_group(&mut world, ann, company, &[]);
+    world.assert_members(group, &[ann, company]);
+    world.run_for(seconds(5));
+    let known = world.epoch(company, group);
+    world.kill(company);
+    world.commit(ann, group, world.adding(&[bob]));
+    world.kill(ann);
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        let is_of_group = format!("{:?}", packet.message).contains(&format!("{group:?}"));
+        match &mut packet.message {
+            _ if packet.from.relay() != Some(relay(0)) || packet.to != company.into() => Fate::Deliver,
+            Message::ToDevice(ToDevice::Epoch { reply, .. }) => {
+                *reply = EpochReply::Epochs { epochs: Vec::new(), newest: known };
+                Fate::Deliver
+            }
+            _ if is_of_group => Fate::Drop,
+            _ => Fate::Deliver,
+        }
+    });
+    world.prefer_relay(company, relay(0));
+    world.start(company);
+    let change = offboard(&mut world, company, leaver, heir);
+    world.await_outcome(company, change).unwrap();
+    await_status(&mut world, bob, group, Status::Removed);
+}
+
+#[test]
+fn a_mistyped_user_or_a_caller_who_owns_nothing_changes_nothing() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [admin, editor, nobody] = [world.user(ann), world.user(bob), UserId([7; 32])];
+    let group = owned_group(&mut world, ann, company, &[bob]);
+    world.assert_members(group, &[ann, bob, company]);
+    for (caller, user, successor, cause) in [
+        (company, admin, nobody, "has published keys"),
+        (company, nobody, editor, "has published keys"),
+        (ann, editor, admin, "owns no group"),
+    ] {
+        let change = offboard(&mut world, caller, user, successor);
+        assert!(world.await_outcome(caller, change).unwrap_err().0.contains(cause));
+    }
+    world.assert_members(group, &[ann, bob, company]);
+}
+
+#[test]
+fn two_of_the_owners_devices_offboard_at_once() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    let groups = [&[bob][..], &[]].map(|editors| owned_group(&mut world, ann, company, editors));
+    let second = world.link_device(company);
+    let changes = [company, second].map(|device| (device, offboard(&mut world, device, leaver, heir)));
+    changes.into_iter().for_each(|(device, change)| _ = world.await_outcome(device, change).unwrap());
+    for group in groups {
+        world.assert_members(group, &[bob, company, second]);
+        assert_eq!(world.group(bob, group).unwrap().role, Some(Role::Admin));
+    }
+    world.settle();
+}
