@@ -32,6 +32,7 @@ impl Group {
 
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
+        self.prepare_for_owner(context);
         let own_user = context.account.identity().user();
         if self.wishes.values().any(|wish| {
             wish.goal.ends_any_embargo_on().is_some()

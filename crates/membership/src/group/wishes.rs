@@ -156,7 +156,6 @@ impl Group {
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
         self.confirm_seat(context);
         self.check_recovery_key(context);
-        self.prepare_for_owner(context);
         self.sign_wishes(context);
         // A revocation that another has brought first frees no seat, and so would wait for the allowance.
         if self.is_revoking() && self.awaits_allowance(context.host.clock().unix_s) {

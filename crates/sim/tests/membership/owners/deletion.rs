@@ -60,6 +60,7 @@ fn an_undeleted_group_is_whole() {
     [bob, cat].into_iter().for_each(|device| await_status(&mut world, device, group, Status::Deleted));
     assert!(world.try_set(cat, group, "late", "yes").is_err());
     world.act(bob, |core| core.clear_group(group)).unwrap();
+    world.run_for(seconds(1));
     world.restart(bob);
     assert!(!is_listed(&world, bob, group));
     pass_days(&mut world, 29);

@@ -109,7 +109,7 @@ fn no_snapshot_waits_for_an_absent_owner() {
         world
             .nodes()
             .into_iter()
-            .all(|node| world.store(node).logs(&topic).iter().any(|span| span.base.length > 0))
+            .all(|node| world.store(node).logs(&topic).iter().any(|span| span.base.position > 0))
     });
     world.start(company);
     world.await_key(company, group, "key 1");

@@ -12,7 +12,8 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::future::join_all;
 use tessellate_sdk::{
-    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
+    Asked, Board, BoardId, ChangeInfo, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit,
+    KeyOutcome, Pending, Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -187,6 +188,12 @@ impl Session {
     /// Other commands do not wait for earlier attachments, which may be large or over a quota.
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await.map_err(as_unconfirmed)?;
+        let is_offboarding =
+            |it: &ChangeInfo| it.outcome.is_none() && matches!(it.asked, Asked::Offboard { .. });
+        for change in self.client.changes()?.into_iter().filter(is_offboarding) {
+            // A refusal is reported at the end, like that of any earlier change.
+            _ = self.confirm(self.client.outcome(change.id).map(Ok)).await?;
+        }
         self.sync_titles().await?;
         for info in self.client.groups()? {
             let awaiting = self.client.group(info.group).boards_awaiting_history()?;
