@@ -6,7 +6,7 @@ use tessellate_sim::{Dev, World, nth_board, relay};
 use tessellate_wire::{GroupId, Topic};
 
 use super::{await_status, owned_group, pass_days};
-use crate::invites::{accept, invite};
+use crate::invites::{accept, invite_for};
 use crate::support::{Membership, refused, seconds};
 
 /// Ann has deleted it, with Bob's edit on its board, and everyone knows.
@@ -40,7 +40,7 @@ fn an_undeleted_group_is_whole() {
     world.kill(company);
     let group = owned_group(&mut world, ann, company, &[bob, cat, dan]);
     [bob, cat, dan].into_iter().for_each(|device| await_status(&mut world, device, group, Status::Member));
-    let (further, link) = (nth_board(group, 1), invite(&mut world, ann, group, Role::Viewer));
+    let (further, link) = (nth_board(group, 1), invite_for(&mut world, ann, group, Role::Viewer, 90));
     world.commit(bob, group, Change::Rotate);
     world.open(bob, further);
     let edit = world.set(bob, further, "closed", "yes");
