@@ -75,13 +75,14 @@ fn an_undeleted_group_is_whole() {
     world.await_outcome(guest, join).unwrap();
     pass_days(&mut world, 3);
     for device in [bob, company, guest] {
-        ["first", "refused", "offline"].into_iter().for_each(|key| world.await_key(device, group, key));
+        ["first", "offline"].into_iter().for_each(|key| world.await_key(device, group, key));
         world.open(device, further);
         world.run_until("it has the closed board", |world| {
             world.board(device, further).contains_key("closed")
         });
         assert_eq!(world.read_range(device, further, file, 0..100_000).unwrap(), [7; 100_000]);
     }
+    assert!(world.device(cat).board_status(group.first_board()).has_work(), "the refused edit is kept");
     world.save(bob, group, "after");
     world.settle();
 }
