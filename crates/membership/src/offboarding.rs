@@ -38,6 +38,10 @@ impl Offboardings {
     pub fn involve(&self, group: GroupId) -> bool {
         self.0.values().flat_map(|it| &it.visits).any(|visits| visits.contains_key(&group))
     }
+
+    pub fn may_remove_in(&self, group: GroupId) -> bool {
+        self.0.values().filter_map(|it| it.visits.as_ref()?.get(&group)).any(|visit| !visit.is_user_out)
+    }
 }
 
 impl Membership {

@@ -462,7 +462,7 @@ impl Group {
         }
         if self.info().status != Status::Creating
             && !self.wishes.values().any(|wish| wish.goal.is_in_every_group())
-            && !(self.is_seated() && context.offboardings.involve(self.id()))
+            && !(self.is_seated() && context.offboardings.may_remove_in(self.id()))
         {
             context.pacing.finish(self.id());
         }

@@ -25,6 +25,8 @@ pub(crate) struct Visit {
     question: Option<Question>,
     retry: Retry,
     is_roster_confirmed: bool,
+    /// Only the successor's add is left, which may take long and must keep no other group's removal waiting.
+    pub is_user_out: bool,
     /// The group had an admin besides its owner while the user was in it.
     had_admin: bool,
     attempts: u8,
@@ -97,7 +99,7 @@ impl Group {
             Status::Member => {}
             _ => return Step::Ended(Part::Done),
         }
-        if !context.pacing.may_start(id, context.host.clock().now) {
+        if !visit.is_user_out && !context.pacing.may_start(id, context.host.clock().now) {
             return Step::Waiting(None);
         }
         if !self.confirm_roster(context, visit) {
@@ -108,15 +110,17 @@ impl Group {
         if !is_owned {
             return Step::Ended(Part::Done);
         }
-        if self.catch_up.is_behind() || self.is_replacing(user, successor) {
-            return Step::Waiting(None);
-        }
+        let is_busy = self.catch_up.is_behind() || self.is_replacing(user, successor);
         let Some(member) = self.member(context.host, context.account) else {
             return failed(&"its state cannot be loaded");
         };
         let roster = member.roster();
         let admins = || roster.users().filter(|(other, role)| *role == Role::Admin && *other != own);
         let is_in = roster.role(user).is_some();
+        visit.is_user_out = !is_in;
+        if is_busy {
+            return Step::Waiting(None);
+        }
         visit.had_admin |= is_in && admins().next().is_some();
         let heir = successor.filter(|_| visit.had_admin && admins().all(|(admin, _)| admin == user));
         let heir = heir.map(|heir| (heir, roster.role(heir).is_some()));

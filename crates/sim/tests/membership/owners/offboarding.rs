@@ -151,3 +151,29 @@ fn two_of_the_owners_devices_offboard_at_once() {
     }
     world.settle();
 }
+
+/// Each board needs a renewal before the successor may read it, and the only other writer is away.
+#[test]
+fn a_new_successor_gets_many_groups_without_a_wait_for_each() {
+    let mut world = World::new(1);
+    world.device_config.watch_closed_boards = false;
+    let [ann, bob, cat, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    [bob, cat, company].into_iter().for_each(|device| world.kill(device));
+    let mut groups = Vec::new();
+    for editors in [&[][..], &[cat]].repeat(32) {
+        let group = owned_group(&mut world, ann, company, editors);
+        world.open(ann, group);
+        (0..2).for_each(|_| world.save(ann, group, "overwritten"));
+        world.close(ann, group);
+        groups.push(group);
+    }
+    world.kill(ann);
+    world.start(company);
+    let (began, change) = (world.now(), offboard(&mut world, company, leaver, heir));
+    world.await_outcome(company, change).unwrap();
+    assert!(world.now() - began < seconds(10), "{:?}", world.now() - began);
+    world.kill(company);
+    world.start(bob);
+    groups.into_iter().for_each(|group| world.await_key(bob, group, "overwritten"));
+}
