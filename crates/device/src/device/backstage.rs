@@ -94,7 +94,14 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Gives each free place to a board that has waited for one.
     pub(super) fn fill_backstage(&mut self) {
-        let free = if self.awaiting_backstage.is_empty() { 0 } else { self.free_places() };
+        let context = &self.core.context;
+        let free = match self.awaiting_backstage.first() {
+            Some(id) if context.is_sharing_in_a_hurry(*id) => {
+                HURRIED_AT_ONCE.saturating_sub(context.backstage.len())
+            }
+            Some(_) => self.free_places(),
+            None => 0,
+        };
         for id in std::iter::from_fn(|| self.awaiting_backstage.pop_first()).take(free) {
             self.core.context.agenda.touch(Topic::Board(id));
         }

@@ -6,6 +6,7 @@ use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
+use super::backstage::AT_ONCE;
 use crate::board::{Board, has_come};
 use crate::context::{Context, Standing};
 use crate::membership::Role;
@@ -113,6 +114,11 @@ impl<S: Store, D: Document> Device<S, D> {
         // The change could not leave either. The next session's subscription leads back here.
         if context.link.relay().is_none() && !is_needless {
             return;
+        }
+        // When many groups are shared at once, a wait for each one's absent writers would add up to minutes.
+        let queued = self.awaiting_backstage.iter().filter(|it| it.is_first() && context.is_sharing(**it));
+        if id.is_first() && queued.take(AT_ONCE).count() == AT_ONCE {
+            context.hurry_sharing(id);
         }
         let is_hurried = context.is_sharing_in_a_hurry(id);
         let sharing = context.sharing.entry(id).or_default();

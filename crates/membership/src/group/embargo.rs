@@ -70,7 +70,8 @@ impl Wish {
 impl Goal {
     pub(super) fn ends_any_embargo_on(&self) -> Option<UserId> {
         match self {
-            Goal::Add { user, .. } | Goal::Act(Action::SetRole { user, role: Role::Admin }) => Some(*user),
+            Goal::Add { user, .. }
+            | Goal::Act(Action::SetRole { user, role: Role::Admin } | Action::SetOwner(user)) => Some(*user),
             _ => None,
         }
     }

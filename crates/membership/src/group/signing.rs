@@ -20,6 +20,8 @@ enum Lane {
     Title,
     Name,
     Keys,
+    /// Other wishes may be waiting for it.
+    Undeletion,
     /// The user's own rights, on which every other wish depends.
     Everything,
 }
@@ -348,7 +350,11 @@ impl Goal {
     fn must_follow_lifts(&self, own_user: UserId, owed: &OwedLifts) -> bool {
         let is_owed = |user: &UserId| owed.users.iter().any(|it| it.user == *user);
         match self {
-            Goal::Act(Action::SetRole { user, role: Role::Admin }) if is_owed(user) => true,
+            Goal::Act(Action::SetRole { user, role: Role::Admin } | Action::SetOwner(user))
+                if is_owed(user) =>
+            {
+                true
+            }
             _ if owed.await_keys => false,
             Goal::Act(Action::Delete) => false,
             Goal::Add { user, .. } => is_owed(user),
@@ -422,12 +428,11 @@ impl Goal {
                 }
             }
             Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
-            Goal::Act(Action::Leave | Action::Delete | Action::Undelete) | Goal::CheckRecoveryKey => {
-                Lane::Everything
-            }
+            Goal::Act(Action::Leave | Action::Delete) | Goal::CheckRecoveryKey => Lane::Everything,
             Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
                 Lane::Invites
             }
+            Goal::Act(Action::Undelete) => Lane::Undeletion,
             Goal::SetTitle(_) => Lane::Title,
             Goal::SetName(_) => Lane::Name,
             Goal::Rotate => Lane::Keys,

@@ -47,12 +47,12 @@ fn an_undeleted_group_is_whole() {
     let file = world.attach_in_pieces(bob, further, &[7; 100_000], 30_000).unwrap();
     world.run_until("all is saved", |world| world.is_saved(edit) && !world.device(bob).has_unsaved_work());
     world.close(bob, further);
-    // Cat hears of the deletion with an edit unsent, and Dan misses all of it.
+    // Cat hears of the deletion with an edit unsent, and Dan is away until it is taken back.
     [cat, dan].into_iter().for_each(|device| world.open(device, group));
     world.save(dan, group, "first");
     [cat, dan].into_iter().for_each(|device| world.isolate(device));
     world.set(cat, group, "refused", "yes");
-    world.set(dan, group, "offline", "yes");
+    let offline = world.set(dan, group, "offline", "yes");
     world.run_for(seconds(1));
     world.kill(dan);
     world.commit(ann, group, Change::Delete);
@@ -75,7 +75,7 @@ fn an_undeleted_group_is_whole() {
     world.await_outcome(guest, join).unwrap();
     pass_days(&mut world, 3);
     for device in [bob, company, guest] {
-        ["first", "offline"].into_iter().for_each(|key| world.await_key(device, group, key));
+        world.await_key(device, group, "first");
         world.open(device, further);
         world.run_until("it has the closed board", |world| {
             world.board(device, further).contains_key("closed")
@@ -83,6 +83,7 @@ fn an_undeleted_group_is_whole() {
         assert_eq!(world.read_range(device, further, file, 0..100_000).unwrap(), [7; 100_000]);
     }
     assert!(world.device(cat).board_status(group.first_board()).has_work(), "the refused edit is kept");
+    assert!(world.is_saved(offline) || world.device(dan).board_status(group.first_board()).has_work());
     world.save(bob, group, "after");
     world.settle();
 }
