@@ -35,8 +35,17 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = extendVersion)]
-    pub fn extend_version(&mut self, board: &str, id: &str, update: &[u8], name: &str) -> Result<Option<String>> {
-        Ok(self.device.extend_version(parse_board(board)?, id.parse()?, update, name)?.map(|id| id.to_string()))
+    pub fn extend_version(
+        &mut self,
+        board: &str,
+        id: &str,
+        update: &[u8],
+        name: &str,
+    ) -> Result<Option<String>> {
+        Ok(self
+            .device
+            .extend_version(parse_board(board)?, id.parse()?, update, name)?
+            .map(|id| id.to_string()))
     }
 
     #[wasm_bindgen(js_name = isVersionSaved)]
