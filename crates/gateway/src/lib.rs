@@ -19,6 +19,7 @@ mod requests;
 mod restarts;
 mod routes;
 mod sessions;
+mod shedding;
 mod slab;
 mod standbys;
 mod timers;
@@ -38,6 +39,7 @@ use outlook::Outlook;
 use pages::Pages;
 use pulses::Pulses;
 use sessions::{Sessions, Stage};
+use shedding::Shedding;
 use smallvec::SmallVec;
 use standbys::{Standbys, Wish};
 use tessellate_relay_base::{Outgoing, SessionId, beats, blocked, context, link_end, peers, scheduler};
@@ -74,6 +76,7 @@ pub struct Gateway {
     sessions_of: Map<DeviceId, usize>,
     blocked_users: BTreeSet<UserId>,
     outlook: Outlook,
+    shedding: Shedding,
     pub standbys: Standbys,
     pub pulses: Pulses,
     bridges: Bridges,
@@ -196,9 +199,8 @@ impl Gateway {
         }
     }
 
-    /// `sent_away` is the share of its devices that the node should do without.
-    pub fn tick(&mut self, cx: &mut Context, sent_away: f32) {
-        self.outlook.send_away(cx, &mut self.sessions, sent_away);
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.shedding.tick(cx, &mut self.sessions);
         self.uplinks.keep_alive(cx);
         self.brake.tick(cx.now());
         if self.has_long_backlogs {

@@ -5,12 +5,11 @@ use tessellate_wire::device::{Pong, ToDevice};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::Health;
-use tessellate_wire::{Map, RelayId, RelaySet, Time, encode};
+use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
-use super::timers::{ACTIVE_WITHIN, AWAY_FOR, NEWS_EVERY, WORKING_WITHIN};
+use super::timers::{ACTIVE_WITHIN, NEWS_EVERY};
 use super::uplinks::Uplinks;
-use crate::SessionId;
 use crate::context::Context;
 
 /// Enough for all four peers to fail, or to return, one after another.
@@ -19,8 +18,6 @@ const NEWS_IN_A_ROW: u32 = 4;
 pub struct Outlook {
     told: RelaySet,
     news: Budget,
-    /// With when each may be asked again, if it has stayed.
-    sent_away: Map<SessionId, Time>,
     /// A node with no shards has no peers, and knows of the other relays only from its links to owners.
     silent_stand_ins: RelaySet,
     /// Likewise. See [`Uplinks::congestion`].
@@ -32,7 +29,6 @@ impl Default for Outlook {
         Outlook {
             told: RelayId::ALL.into_iter().collect(),
             news: Budget::default(),
-            sent_away: Map::default(),
             silent_stand_ins: RelaySet::default(),
             congestion: RelaySet::default(),
         }
@@ -54,27 +50,6 @@ impl Outlook {
         let message = encode(&ToDevice::Reachable(reachable)).into();
         for id in sessions.matching(|session| now - session.written_at < ACTIVE_WITHIN) {
             sessions.push(cx, id, if is_urgent { Pace::Soon } else { Pace::Lazy }, &message, usize::MAX);
-        }
-    }
-
-    /// Asks this share of the sessions that are at work to go to another relay. A larger share includes a smaller.
-    pub fn send_away(&mut self, cx: &mut Context, sessions: &mut Sessions, share: f32) {
-        let now = cx.now();
-        self.sent_away.retain(|_, until| now < *until);
-        if share == 0.0 {
-            return;
-        }
-        // By the golden ratio, which spreads any run of numbers evenly.
-        let place = |id: SessionId| id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32;
-        let working = sessions.matching(|session| {
-            !session.owners.is_empty() && now - session.written_at.max(session.heard_at) < WORKING_WITHIN
-        });
-        for id in working.into_iter().filter(|id| place(*id) <= share) {
-            self.sent_away.entry(id).or_insert_with(|| {
-                let span = AWAY_FOR + AWAY_FOR * (cx.random() % 2000) as u32 / 1000;
-                sessions.send(cx, id, &ToDevice::Elsewhere { for_ms: span.as_millis() as u32 });
-                now + span
-            });
         }
     }
 

@@ -85,6 +85,9 @@ impl Gateway {
             session.subscribed.remove(&topic);
             self.leave(id, &topic);
         }
+        if let Request::Presence { board, .. } = request {
+            self.shedding.note_cursor(cx, &mut self.sessions, id, board);
+        }
         self.uplinks.send(cx, owner, Up::Request { session: name, device, user, request }, bytes);
     }
 }

@@ -164,7 +164,8 @@ impl Driver {
     /// Lets arrivals gather while the node is busy. Only the node's own threads can interrupt, mostly with a sync's end.
     fn rest(&mut self, last_turn: Instant) {
         let beat = self.started + (self.core.next_beat() - Time(0));
-        let mut spacing = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
+        let usual = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
+        let mut spacing = usual * self.core.turn_stretch();
         // The scheduler's grants are for each turn, so a longer rest would serve what waits more slowly.
         if self.core.deadline() <= self.time(last_turn) {
             spacing = spacing.min(BACKLOG_TURN);

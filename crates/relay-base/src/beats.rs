@@ -58,8 +58,8 @@ pub struct Beat {
     pub signs: bool,
     /// The sync also serves what has been put off as [`Haste::Unhurried`].
     pub unhurried: bool,
-    /// The node can afford to do urgent things one by one.
-    pub has_time: bool,
+    /// The node can afford to send records ahead of their batch.
+    pub forwards: bool,
 }
 
 #[derive(Default)]
@@ -85,15 +85,15 @@ impl Beats {
 
     pub fn take(&mut self, now: Time, work: Work, spacing: Spacing) -> Beat {
         let has_synced = std::mem::take(&mut self.has_synced);
-        let has_time = self.records_per_s <= BULK_RECORDS_PER_S
-            && spacing.own.max(spacing.peers) <= spacing.usual
-            && spacing.usual < STARVED_BEAT;
+        let needed = spacing.own.max(spacing.peers);
+        let forwards = self.records_per_s <= BULK_RECORDS_PER_S && needed.max(spacing.usual) < STARVED_BEAT;
+        let has_time = forwards && needed <= spacing.usual;
         if now < self.next {
             let [links, sync] = [work.links, work.sync].map(|haste| has_time && haste == Some(Haste::Urgent));
             if sync {
                 self.sync = now;
             }
-            return Beat { links: links || has_synced, sync, has_time, ..Beat::default() };
+            return Beat { links: links || has_synced, sync, forwards, ..Beat::default() };
         }
         let [batches, links, sync] = self.due(work, spacing).map(|due| due.is_some_and(|due| due <= now));
         let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC;
@@ -106,7 +106,7 @@ impl Beats {
         }
         let owed = (now - self.next).saturating_sub(spacing.usual * SAVED_UP_BEATS);
         self.next = self.next + owed + spacing.usual;
-        Beat { batches, links, sync, signs: sync, unhurried, has_time }
+        Beat { batches, links, sync, signs: sync, unhurried, forwards }
     }
 
     pub fn deadline(&self, work: Work, spacing: Spacing) -> Option<Time> {

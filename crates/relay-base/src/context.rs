@@ -18,6 +18,7 @@ use tessellate_wire::{
 use crate::beats::Haste;
 use crate::calendar::Calendar;
 use crate::heavy_hitters::HeavyHitters;
+use crate::ladder::Ladder;
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
 use crate::traffic::Meter;
@@ -60,8 +61,7 @@ pub struct Context {
     pub started: Time,
     /// It holds until the next tick, however late that is.
     pub health: Health,
-    /// It gets too little processor time for live work. It only keeps its copy and its vote, in few and large steps.
-    pub is_starved: bool,
+    pub ladder: Ladder,
     /// The age of the oldest frame that has been put off for want of time. That time is nobody's silence.
     pub unread_for: Duration,
     pub scheduler: Scheduler,

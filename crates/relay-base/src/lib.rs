@@ -10,6 +10,7 @@ pub mod config;
 pub mod context;
 pub mod heavy_hitters;
 pub mod histogram;
+pub mod ladder;
 pub mod link_end;
 pub mod peers;
 pub mod rows;

@@ -172,6 +172,10 @@ impl Peers {
         self.get(node)?.round_trip()
     }
 
+    pub fn is_spared(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.troubles.is_spared)
+    }
+
     pub fn nearest_round_trip(&self, relay: RelayId) -> Option<Duration> {
         self.iter().filter(|(node, _)| node.relay == relay).filter_map(|(_, peer)| peer.round_trip()).min()
     }

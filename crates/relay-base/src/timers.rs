@@ -15,6 +15,11 @@ pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
 /// It is sealed however long that waits.
 pub const OVERLOADED_SPACING: Duration = Duration::from_millis(500);
+/// A node's work waits this long: it climbs the ladder's lower rungs.
+pub const STRAINED_WAIT: Duration = Duration::from_millis(20);
+/// It waits less than this: the node comes down, by a rung in every four or five seconds.
+pub const EASY_WAIT: Duration = Duration::from_millis(10);
+pub const RUNG_LASTS: Duration = Duration::from_secs(3);
 /// A node's work waits this long: it has no room for another's devices.
 pub const SHORT_WAIT: Duration = Duration::from_millis(50);
 /// It keeps waiting this long, which is about what the way round by another relay costs: the node sends devices there.

@@ -10,7 +10,6 @@ mod intake;
 mod job;
 mod node;
 mod owner;
-mod pressure;
 
 pub use door::Door;
 pub use job::{Job, JobDone, Pool};
@@ -21,4 +20,6 @@ use tessellate_gateway as gateway;
 pub use tessellate_relay_base::{
     Boot, BucketStatus, Flow, Flows, Heaviest, Histogram, Limits, NodeConfig, PeerStatus, SessionId, Status,
 };
-use tessellate_relay_base::{beats, blocked, calendar, context, link_end, peers, rows, scheduler, timers};
+use tessellate_relay_base::{
+    beats, blocked, calendar, context, ladder, link_end, peers, rows, scheduler, timers,
+};

@@ -19,6 +19,7 @@ use crate::door;
 use crate::gateway::Gateway;
 use crate::intake::Intake;
 use crate::job::{self, Outcome};
+use crate::ladder::{Ladder, Rung};
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
@@ -29,6 +30,8 @@ use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeC
 const LOCAL_AT_ONCE: usize = 128;
 /// For witnesses. Devices ask again for any that are dropped.
 const MAX_QUESTIONS: usize = 65_536;
+/// Opening a board takes several round trips in any case, so a request may wait this many times as long as an edit.
+const REQUESTS_PATIENCE: u32 = 8;
 
 pub struct Node<S> {
     gateway: Gateway,
@@ -40,6 +43,7 @@ pub struct Node<S> {
     /// Of the other lanes, which wait only when the driver has no time left for them.
     put_off: Intake,
     lag: Lag,
+    logged_rung: Rung,
     /// Taken out of the frames of `live`, so that no batch waits behind them.
     questions: VecDeque<(NodeId, PeerMessage)>,
     /// When the core last wanted its next turn.
@@ -91,7 +95,7 @@ impl<S: Store> Node<S> {
             calendar: Calendar::new(clock),
             started: clock.now,
             health: Health::default(),
-            is_starved: false,
+            ladder: Ladder::new(clock.now),
             unread_for: Duration::ZERO,
             rng: Rng::from_seed(config.seed),
             peers,
@@ -116,6 +120,7 @@ impl<S: Store> Node<S> {
             bulk: Intake::default(),
             put_off: Intake::default(),
             lag: Lag::default(),
+            logged_rung: Rung::Prompt,
             questions: VecDeque::new(),
             due: clock.now,
             next_tick: clock.now,
@@ -403,7 +408,7 @@ impl<S: Store> Node<S> {
         let put_off = self.put_off.wait(now);
         self.owner.shared.cx.unread_for = put_off;
         let stood = queued.max(put_off).max(now - self.due);
-        self.owner.vitals.pressure.note_turn(now, stood, stood.max(oldest) + last_turn);
+        self.owner.shared.cx.ladder.note_turn(now, stood, stood.max(oldest) + last_turn);
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
@@ -413,10 +418,10 @@ impl<S: Store> Node<S> {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.take_batched_count());
-            self.weigh_pressure(now);
+            self.climb(now);
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
-            self.gateway.tick(&mut self.owner.shared.cx, self.owner.vitals.pressure.sent_away());
+            self.gateway.tick(&mut self.owner.shared.cx);
         }
         self.gateway.restart_unlinked(&mut self.owner.shared.cx);
         self.gateway.tend_bridges(&mut self.owner.shared.cx);
@@ -485,7 +490,17 @@ impl<S: Store> Node<S> {
 
     /// For the driver's [`crate::Door`].
     pub fn connections_per_s(&self) -> u32 {
-        door::rate(self.owner.vitals.pressure.strain_at_the_door(), self.gateway.sessions.len())
+        let cx = &self.owner.shared.cx;
+        let requests_wait = self.gateway.wait(cx.now()).max(self.owner.wait(cx.now()));
+        door::rate(
+            cx.ladder.usual_strain().max(requests_wait / REQUESTS_PATIENCE),
+            self.gateway.sessions.len(),
+        )
+    }
+
+    /// How many times as long as usual a driver should let arrivals gather.
+    pub fn turn_stretch(&self) -> u32 {
+        self.owner.shared.cx.ladder.turn_stretch()
     }
 
     pub fn status(&self) -> Status {
@@ -516,11 +531,21 @@ impl<S: Store> Node<S> {
         &mut self.owner.shared.store
     }
 
-    fn weigh_pressure(&mut self, now: Time) {
+    fn climb(&mut self, now: Time) {
+        let Shared { cx, audiences, .. } = &mut self.owner.shared;
         // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay.
-        let others = self.owner.shared.cx.peers.strain_of_two().filter(|_| !self.gateway.has_refugees());
-        let requests_wait = self.gateway.wait(now).max(self.owner.wait(now));
-        self.owner.vitals.pressure.tick(now, requests_wait, others);
+        let others = cx.peers.strain_of_two().filter(|_| !self.gateway.has_refugees());
+        cx.ladder.tick(now, others);
+        audiences.cursor_stretch = cx.ladder.cursor_stretch();
+        let (rung, strain) = (cx.ladder.rung(), cx.ladder.usual_strain());
+        match (std::mem::replace(&mut self.logged_rung, rung), rung) {
+            (was, _) if was == rung => {}
+            (was, _) if was < Rung::Slow && rung >= Rung::Slow => {
+                tracing::warn!(?strain, "this node is slow; sending devices to other relays")
+            }
+            (was, _) if was >= Rung::Slow && rung < Rung::Slow => tracing::info!("taking devices again"),
+            _ => tracing::debug!(?rung, ?strain, "changing what this node does without"),
+        }
     }
 
     /// Handles the frames that have waited, as far as their shares of the turn go.
@@ -552,8 +577,10 @@ impl<S: Store> Node<S> {
 
     fn spacing(&self) -> Spacing {
         let cx = &self.owner.shared.cx;
+        let is_starved = cx.ladder.rung() == Rung::Starved;
         Spacing {
-            usual: cx.limits.batch_spacing().max(STARVED_BEAT * cx.is_starved.into()),
+            usual: (cx.limits.batch_spacing() * cx.ladder.turn_stretch())
+                .max(STARVED_BEAT * is_starved.into()),
             own: spacing_for(cx.health.wait()),
             peers: spacing_for(cx.peers.shared_wait()).max(STARVED_BEAT * cx.peers.lean_on_the_slow().into()),
         }

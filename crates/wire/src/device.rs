@@ -408,6 +408,12 @@ pub enum ToDevice {
         epoch: u64,
         runs: Vec<Run>,
     },
+    /// The node is short of time. For [`FEWER_CURSORS_FOR`](crate::limits::FEWER_CURSORS_FOR), the device should send
+    /// its presence on this board only once in this time.
+    FewerCursors {
+        board: BoardId,
+        gap_ms: u8,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

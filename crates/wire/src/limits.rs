@@ -55,3 +55,5 @@ pub const SETTLED_RELAYS: usize = 3;
 pub const CHASE_AFTER: std::time::Duration = std::time::Duration::from_millis(10);
 /// Only the relay can see losses. After each chaser from it, a device chases up to this many writes.
 pub const CHASED_BY_DEVICE: u8 = 8;
+/// A [`FewerCursors`](crate::device::ToDevice::FewerCursors) holds for so long.
+pub const FEWER_CURSORS_FOR: std::time::Duration = std::time::Duration::from_secs(5);

@@ -219,6 +219,9 @@ pub struct Troubles {
     /// Its last write, or the one under way, has taken a second or more.
     #[serde(default)]
     pub has_slow_disk: bool,
+    /// It is short of time, and signs only for the batches that name it as [hurried](Batch::hurried).
+    #[serde(default)]
+    pub is_spared: bool,
 }
 
 /// How a node is coping. It may lie, so its word is only a reason to avoid it.

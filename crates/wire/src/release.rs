@@ -27,12 +27,13 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF, SPARED_PEERS];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
 const BRIDGING: Feature = Feature { number: 1, name: "bridging", scope: Scope::Link };
 const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
 const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
+const SPARED_PEERS: Feature = Feature { number: 4, name: "spared-peers", scope: Scope::Link };
 
 impl Features {
     pub const NONE: Features = Features(0);
@@ -43,6 +44,8 @@ impl Features {
 
     /// A gateway [bridges](crate::bridge) the stalls of its standbys' nodes.
     pub const BRIDGING: Features = Features::one(BRIDGING.number);
+    /// An origin takes [`Covered`](crate::peer::PledgeMessage::Covered) for an answer to a batch that it has not hurried.
+    pub const SPARED_PEERS: Features = Features::one(SPARED_PEERS.number);
 
     /// A node knows [`PeerMessage::Abridged`](crate::peer::PeerMessage::Abridged), and a device
     /// [`Short::Saved`](crate::shorthand::Short::Saved).

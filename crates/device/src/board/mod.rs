@@ -503,6 +503,10 @@ impl<D: Document> Board<D> {
         core.context.agenda.touch(self.feed.topic);
     }
 
+    pub fn space_presence(&mut self, gap: std::time::Duration, now: Time) {
+        self.presence.iter_mut().for_each(|presence| presence.space(gap, now));
+    }
+
     pub fn handle_snapshot_wanted<S: Store>(&mut self, core: &mut Core<S>, confirm: Option<&[u8]>) {
         let Some(full) = &mut self.full else { return };
         full.snapshotting.handle_wanted(core, confirm);

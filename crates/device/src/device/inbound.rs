@@ -322,6 +322,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 .get_mut(&board)
                 .into_iter()
                 .for_each(|board| board.handle_lacked_presence(core, base)),
+            ToDevice::FewerCursors { board, gap_ms } => {
+                let (gap, now) = (Duration::from_millis(gap_ms.into()), core.context.now());
+                self.boards.get_mut(&board).into_iter().for_each(|board| board.space_presence(gap, now))
+            }
             ToDevice::SnapshotWanted { board, confirm } => {
                 self.handle_snapshot_wanted(board, confirm.clone(), confirm)
             }

@@ -5,6 +5,7 @@ use tessellate_wire::peer::Troubles;
 
 use super::Owner;
 use super::bucket::Stock;
+use crate::ladder::Rung;
 
 impl<S: Store> Owner<S> {
     /// Those in the bucket count by their rows.
@@ -36,6 +37,7 @@ impl<S: Store> Owner<S> {
             lacks_votes: shared.when_synced.is_stuck(now) || shared.epochs.is_recovery_stalled(now),
             lacks_blobs: shared.bucket.stock() == Stock::Lacking,
             has_slow_disk: shared.when_synced.has_been_slow(now),
+            is_spared: shared.cx.ladder.rung() >= Rung::Spared,
         }
     }
 }

@@ -70,7 +70,7 @@ use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
-use tessellate_wire::peer::{Lane, PeerMessage, Pong};
+use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, Shards, Time};
 use upgrade::Upgrade;
@@ -78,6 +78,7 @@ use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
+use crate::ladder::Rung;
 use crate::rows::{self, Table};
 use crate::scheduler::Class;
 use crate::timers::LATE;
@@ -103,7 +104,7 @@ pub struct Owner<S> {
     witnesses: Unsigned,
     prompted: Prompted,
     last_sent: serving::last_sent::Expiry,
-    pub vitals: Vitals,
+    vitals: Vitals,
     pub moves: Moves,
     backpressure: Backpressure,
     reserve: Reserve,
@@ -272,6 +273,9 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::LateViewer => self.backpressure.hold(self.shared.cx.now()),
             PeerMessage::Pledge(message) => {
+                if let PledgeMessage::Covered(roots) = &message {
+                    roots.iter().for_each(|root| self.origin.handle_copied(self.shared.cx.now(), from, root));
+                }
                 self.pledges.handle_message(&mut self.shared, &self.follower, from, message)
             }
             PeerMessage::Epoch(message) => {
@@ -337,6 +341,7 @@ impl<S: Store> Owner<S> {
     /// A peer's frame has waited so long that its batches are dropped.
     pub fn fall_behind(&mut self) {
         self.shared.cx.counters.late_frames += 1;
+        self.shared.cx.ladder.note_dropped_batch(self.shared.cx.clock.now);
         if self.vitals.fall_behind(self.shared.cx.now()) {
             self.follower.ask_up_to_now();
         }
@@ -399,7 +404,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn beat(&mut self, beat: Beat) {
-        self.origin.is_forwarding = beat.has_time;
+        self.origin.is_forwarding = beat.forwards;
         if beat.batches {
             self.origin.seal_batches(&mut self.shared, &mut self.pledges);
         }
@@ -526,7 +531,7 @@ impl<S: Store> Owner<S> {
             sync: true,
             signs: true,
             unhurried: true,
-            has_time: false,
+            forwards: false,
         });
     }
 
@@ -549,8 +554,8 @@ impl<S: Store> Owner<S> {
             has_records_in_reach: Some(self.has_records_in_reach()),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
-            wait: self.vitals.pressure.usual_strain(),
-            is_slow: self.vitals.pressure.sent_away() > 0.0,
+            wait: self.shared.cx.ladder.usual_strain(),
+            is_slow: self.shared.cx.ladder.rung() >= Rung::Slow,
             kept_shards: self.kept_shards(),
             shards_to_move: self.shared.cx.federation.operator(self.shared.cx.id.relay).plan.shards().len(),
             cached_topics: self.shared.logs.len(),
@@ -589,15 +594,15 @@ impl<S: Store> Owner<S> {
             knows_its_groups: self.shared.epochs.is_recovered(),
             do_batches_fit: self.copies.are_prompt(now),
         };
-        if self.vitals.tick(now, signs) {
+        if self.vitals.tick(now, &self.shared.cx.ladder, signs) {
             self.follower.ask_up_to_now();
         }
         self.report_health();
     }
 
     fn report_health(&mut self) {
-        self.shared.cx.is_starved = self.vitals.pressure.is_starved();
-        self.shared.cx.health = self.vitals.health(!self.reserve.is_reached() && !self.is_disk_stuck());
+        let can_store = !self.reserve.is_reached() && !self.is_disk_stuck();
+        self.shared.cx.health = self.vitals.health(&self.shared.cx.ladder, can_store);
         self.shared.cx.health.is_caught_up &= !self.reserve.has_left_gaps();
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
         let cx = &self.shared.cx;

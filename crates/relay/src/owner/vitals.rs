@@ -5,11 +5,10 @@ use tessellate_wire::peer::Health;
 
 use super::timers::{LEVEL_WITHIN, LONGEST_REPAIR, SHORT_RETURN};
 use crate::Boot;
-use crate::pressure::Pressure;
+use crate::ladder::{Ladder, Rung};
 
 pub struct Vitals {
     stage: Stage,
-    pub pressure: Pressure,
     was_starved: bool,
     /// It has yet to catch up after a start, or after it was starved or its disk was stuck.
     pub has_gaps: bool,
@@ -55,7 +54,6 @@ impl Vitals {
         };
         Vitals {
             stage,
-            pressure: Pressure::new(now),
             was_starved: false,
             has_gaps: stage != Stage::CaughtUp,
             do_batches_wait: false,
@@ -65,12 +63,12 @@ impl Vitals {
         }
     }
 
-    pub fn health(&self, can_store: bool) -> Health {
+    pub fn health(&self, ladder: &Ladder, can_store: bool) -> Health {
         Health {
-            wait_ms: self.pressure.wait().as_millis() as u16,
+            wait_ms: ladder.wait().as_millis() as u16,
             is_caught_up: self.stage == Stage::CaughtUp,
             can_store,
-            room: self.pressure.room(),
+            room: ladder.room(),
             is_congested: false,
         }
     }
@@ -97,17 +95,16 @@ impl Vitals {
         if is_news {
             (self.stage, self.interrupted_at) = (Stage::Behind(now), now);
         }
-        self.pressure.note_dropped_batch(now);
         is_news
     }
 
     /// Returns whether to ask the peers what they hold now.
-    pub fn tick(&mut self, now: Time, signs: Signs) -> bool {
-        let (is_starved, is_late) = (self.pressure.is_starved(), self.pressure.wait() >= Health::LONG_WAIT);
+    pub fn tick(&mut self, now: Time, ladder: &Ladder, signs: Signs) -> bool {
+        let (is_starved, is_late) = (ladder.rung() == Rung::Starved, ladder.wait() >= Health::LONG_WAIT);
         let was_starved = std::mem::replace(&mut self.was_starved, is_starved);
         let is_unfit = signs.is_disk_stuck || is_starved;
         let has_pulled = |since| signs.pulled_until >= Some(since);
-        let (was_paused, was_behind) = (self.pressure.was_paused(), !self.takes_batches());
+        let (was_paused, was_behind) = (ladder.was_paused(), !self.takes_batches());
         if self.stage == Stage::CaughtUp || was_paused || signs.is_disk_stuck || !signs.hears_majority {
             self.interrupted_at = now;
         }
@@ -160,11 +157,13 @@ mod tests {
     #[test]
     fn a_node_that_fell_behind_pulls_twice_before_it_has_caught_up() {
         let (mut vitals, at) = (Vitals::new(Time(0), Boot::First), |tick| Time(0) + TICK * tick);
+        let mut ladder = Ladder::new(Time(0));
+        ladder.note_dropped_batch(at(1));
         assert!(vitals.fall_behind(at(1)));
         let mut after = |tick, pulled_until| {
-            vitals.pressure.tick(at(tick), Default::default(), None);
-            let asks = vitals.tick(at(tick), signs(Some(at(pulled_until))));
-            (asks, vitals.takes_batches(), vitals.health(true).is_caught_up)
+            ladder.tick(at(tick), None);
+            let asks = vitals.tick(at(tick), &ladder, signs(Some(at(pulled_until))));
+            (asks, vitals.takes_batches(), vitals.health(&ladder, true).is_caught_up)
         };
         assert!((2..30).all(|tick| after(tick, 0) == (false, false, false)));
         assert_eq!(after(30, 1), (true, true, false));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::limits::{FEWER_CURSORS_FOR, MAX_RECORD_BYTES};
 use tessellate_wire::log::Records;
 use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
 use tessellate_wire::record::{Header, Kind};
@@ -37,6 +37,8 @@ pub(super) struct Presence {
     /// Since when there has been something to send.
     unsent_since: Option<Time>,
     next_send: Time,
+    /// The gap between two states that the relay has asked for, and until when.
+    asked_gap: (Duration, Time),
     base: Option<OwnBase>,
     others: Others,
 }
@@ -57,6 +59,10 @@ impl Presence {
         self.unsent_since.get_or_insert(now);
     }
 
+    pub fn space(&mut self, gap: Duration, now: Time) {
+        self.asked_gap = (gap, now + FEWER_CURSORS_FOR);
+    }
+
     /// Returns whether it has sent a state.
     pub fn advance<S: Store>(
         &mut self,
@@ -75,7 +81,8 @@ impl Presence {
         let record =
             self.seal_patch(core, epoch, &key).unwrap_or_else(|| self.seal_base(core, board, epoch, &key));
         self.unsent_since = None;
-        self.next_send = now + SEND_EVERY.max(Duration::from_millis((record.len() / BYTES_PER_MS) as u64));
+        let gap = SEND_EVERY.max(self.asked_gap.0 * (now < self.asked_gap.1).into());
+        self.next_send = now + gap.max(Duration::from_millis((record.len() / BYTES_PER_MS) as u64));
         let waited_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
         core.context.send(Request::Presence { board, record, waited_ms });
         true

@@ -12,6 +12,7 @@ use super::filling::Filling;
 use super::notes::Reading;
 use super::pulls::Pulls;
 use crate::Boot;
+use crate::ladder::Rung;
 use crate::owner::Shared;
 use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
@@ -363,8 +364,8 @@ impl Follower {
                 }
                 if source.question.is_none() && std::mem::take(&mut source.has_missed) && source.is_routine {
                     // Not at once, since fewer and larger pulls cost less. One serves for peers that list together.
-                    let every =
-                        if cx.is_starved { 2 * POLL_EVERY } else { POLL_EVERY / 2 }.as_micros() as u64;
+                    let is_starved = cx.ladder.rung() == Rung::Starved;
+                    let every = if is_starved { 2 * POLL_EVERY } else { POLL_EVERY / 2 }.as_micros() as u64;
                     source.next_question = Time(now.0.next_multiple_of(every));
                     source.is_routine = false;
                 }

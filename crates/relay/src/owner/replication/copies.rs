@@ -12,16 +12,17 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::Head;
 use tessellate_wire::merkle::Tree;
-use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
+use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic, outline};
+use tessellate_wire::{Features, GroupId, Hash, Map, NodeId, Shard, Time, Topic, outline};
 
 use super::parked::{BatchId, Need, Slot};
 use super::pledges::Pledges;
 use crate::beats::Haste;
 use crate::context::Context;
+use crate::ladder::Rung;
 use crate::owner::Shared;
 use crate::owner::timers::{
     BATCH_LIFE, CONGESTED_PATIENCE, LEAST_PATIENCE, MOST_PATIENCE, QUEUED_BATCH_LIFE, QUEUED_PATIENCE, WINDOW,
@@ -49,6 +50,8 @@ pub struct Copies {
 /// One batch, and how much of it this node can sign for.
 pub struct Copy {
     pub is_outline: bool,
+    /// Its origin's signature has not been checked, so it must not be signed for.
+    pub is_spared: bool,
     from: NodeId,
     digests: Vec<Hash>,
     /// `None` once covered.
@@ -139,7 +142,7 @@ impl Copies {
         self.pending_bytes += copy.bytes;
         let waiting: usize = copy.waiting().map(|waiting| waiting.place.leaves.len()).sum();
         // A receipt that covers nothing only says that the batch came, which a starved node has no time for.
-        copy.is_improved = !shared.cx.is_starved || waiting < copy.digests.len();
+        copy.is_improved = shared.cx.ladder.rung() < Rung::Starved || waiting < copy.digests.len();
         if copy.is_improved {
             self.note_improved(batch, copy.haste);
         }
@@ -282,9 +285,10 @@ impl Copy {
             false => Record::digests(records.into_iter()),
         };
         let (root, taken) = (Tree::over(digests.iter().copied()).root(), &batch.taken);
+        let is_spared = may_leave_unsigned(cx, from, batch);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
-            || !taken.is_valid(&cx.federation)
+            || !is_spared && !taken.is_valid(&cx.federation)
         {
             tracing::debug!(?from, "ignoring a batch that its origin has not signed");
             return None;
@@ -304,6 +308,7 @@ impl Copy {
         let places = places.collect();
         let copy = Copy {
             is_outline: batch.is_outline,
+            is_spared,
             from,
             digests,
             waiting: Vec::new(),
@@ -363,7 +368,21 @@ impl Copy {
         self.waiting.iter().flatten()
     }
 
+    /// Whether a receipt would cover all of it, with nothing to remark.
+    pub fn is_plain(&self) -> bool {
+        self.waiting.is_empty() && self.statement.except.is_empty() && self.statement.stale.is_empty()
+    }
+
+    /// Tells the origin and the other peers, in place of a receipt.
+    pub fn announce(&self, shared: &mut Shared<impl Store>, pledges: &mut Pledges, shard: Shard) {
+        let (origin, root) = self.id();
+        pledges.tell_later(&shared.cx, origin, shard, root);
+        let message = PeerMessage::Pledge(PledgeMessage::Covered(vec![root]));
+        shared.when_synced.push_with(self.from, Lane::Live, message, Haste::Unhurried);
+    }
+
     fn sign(&self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
+        assert!(!self.is_spared, "a pledge needs the origin's signature");
         let Shared { cx, store, when_synced, .. } = shared;
         let mut statement = self.statement.clone();
         statement.except.extend(self.waiting().flat_map(|waiting| waiting.place.leaves.clone()));
@@ -388,6 +407,15 @@ impl Copy {
             },
         )
     }
+}
+
+/// An origin hurries a spared peer if it needs its receipt, and an outline asks for nothing else.
+fn may_leave_unsigned(cx: &Context, from: NodeId, batch: &Batch) -> bool {
+    let release = || cx.peers.get(from)?.release;
+    cx.ladder.rung() >= Rung::Spared
+        && !batch.hurried.contains(cx.id.relay)
+        && !batch.is_outline
+        && release().is_some_and(|release| release.features.contains(Features::SPARED_PEERS))
 }
 
 fn those<'a>(digests: &'a [Hash], leaves: &Range<u16>) -> &'a [Hash] {

@@ -14,7 +14,7 @@ use tessellate_wire::merkle::{Proof, Tree};
 use tessellate_wire::packed::Packer;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Instalment, Lane, PeerMessage, Seal};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
-use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Shards, Time, Topic, decode, encode};
+use tessellate_wire::{Hash, Map, NodeId, RelaySet, Shards, Time, Topic, decode, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
@@ -58,6 +58,8 @@ struct SentBatch {
     message: Bytes,
     outline: Option<Bytes>,
     sent_whole_to: RelaySet,
+    /// The spared peers that have it, and have not signed.
+    copied_by: RelaySet,
     sent_at: Time,
     peers: SmallVec<[NodeId; 4]>,
     /// Peers that have yet to answer, and when each was last sent the batch.
@@ -124,7 +126,8 @@ impl Origin {
             self.sent_order.pop_front();
             let Some(batch) = self.sent.get(&root).filter(|batch| batch.sent_at == sent) else { continue };
             (0..batch.unsaved_authors()).for_each(|_| cx.counters.time_to_save.record(now - sent));
-            for (peer, _) in batch.unanswered.iter().filter(|(_, sent_at)| sent_at.is_some()) {
+            let sent_to = batch.unanswered.iter().filter(|(_, sent_at)| sent_at.is_some());
+            for (peer, _) in sent_to.filter(|(peer, _)| !batch.copied_by.contains(peer.relay)) {
                 self.progress.entry(*peer).or_default().missed += 1;
             }
             self.forget(&root);
@@ -355,8 +358,22 @@ impl Origin {
             batch.tell_authors(&mut shared.audiences.links);
             (batch.unsaved_authors()..unsaved).for_each(|_| shared.cx.counters.time_to_save.record(waited));
         }
-        if batch.authors.is_empty() && batch.unanswered.iter().all(|(_, sent_at)| sent_at.is_none()) {
-            self.forget(&root);
+        self.forget_if_answered(&root);
+    }
+
+    /// A spared peer has the batch on disk. It is asked to sign after all if the others' receipts do not come.
+    pub fn handle_copied(&mut self, now: Time, from: NodeId, root: &Hash) {
+        let Some(batch) = self.sent.get_mut(root) else { return };
+        batch.copied_by.insert(from.relay);
+        self.progress.entry(from).or_default().handle_answer(now, root);
+        self.forget_if_answered(root);
+    }
+
+    fn forget_if_answered(&mut self, root: &Hash) {
+        let Some(batch) = self.sent.get_mut(root).filter(|batch| batch.authors.is_empty()) else { return };
+        batch.unanswered.retain(|(peer, _)| !batch.copied_by.contains(peer.relay));
+        if batch.unanswered.iter().all(|(_, sent_at)| sent_at.is_none()) {
+            self.forget(root);
         }
     }
 
@@ -399,14 +416,7 @@ impl Origin {
         let tree = Tree::over(leaves.iter().map(|leaf| leaf.digest));
         let root = tree.root();
 
-        // A peer is hurried unless its receipt would come after the nearest one's anyway.
-        // One that is catching up may have to fetch what the records build on first.
-        let prompt = peers.iter().filter(|(peer, _)| !shared.cx.peers.is_catching_up(peer.relay));
-        let nearest = prompt.map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
-        let is_far = |relay: &RelayId| {
-            peers.iter().any(|(peer, own)| peer.relay == *relay && *own >= nearest + UNHURRIED_SYNC / 2)
-        };
-        let hurried: RelaySet = shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
+        let hurried = to_hurry(&shared.cx, &peers);
         let taken = shared.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried, is_outline: false };
         let sealed = if is_repeat { sealed.into_outline(tree.leaves()) } else { sealed };
@@ -480,12 +490,30 @@ impl Origin {
                 message,
                 outline: None,
                 sent_whole_to: unanswered.iter().filter_map(|(peer, at)| at.map(|_| peer.relay)).collect(),
+                copied_by: RelaySet::default(),
                 sent_at: now,
                 peers: unanswered.iter().map(|(peer, _)| *peer).collect(),
                 unanswered,
             },
         );
     }
+}
+
+/// A peer is hurried unless its receipt would come after the nearest one's anyway. A spared one signs only if it is
+/// hurried, so it is just when the others are too few for a third receipt.
+fn to_hurry(cx: &Context, peers: &[(NodeId, Duration)]) -> RelaySet {
+    // One that is catching up may have to fetch what the records build on first.
+    let is_prompt = |peer: &NodeId| !cx.peers.is_catching_up(peer.relay);
+    let (mut spared, others): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+        peers.iter().copied().partition(|(peer, _)| cx.peers.is_spared(*peer));
+    let nearest = others.iter().filter(|(peer, _)| is_prompt(peer)).map(|(_, round_trip)| *round_trip).min();
+    let far = others.iter().filter(|(_, own)| *own >= nearest.unwrap_or_default() + UNHURRIED_SYNC / 2);
+    let is_ready = |peer: NodeId| cx.peers.get(peer).is_some_and(|peer| !peer.is_busy());
+    let needed =
+        (SETTLED_RELAYS - 1).saturating_sub(others.iter().filter(|(peer, _)| is_ready(*peer)).count());
+    spared.sort_by_key(|(peer, round_trip)| (!is_ready(*peer), *round_trip));
+    let unhurried: RelaySet = far.chain(spared.iter().skip(needed)).map(|(peer, _)| peer.relay).collect();
+    cx.id.relay.others().filter(|relay| !unhurried.contains(*relay)).collect()
 }
 
 fn outline_of(message: &[u8], tree: &Tree) -> Bytes {

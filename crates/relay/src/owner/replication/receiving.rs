@@ -59,7 +59,9 @@ impl<S: Store> Owner<S> {
 
     fn handle_batch(&mut self, from: NodeId, Whole { batch, held }: Whole) {
         let Some((mut copy, places)) = Copy::of(&mut self.shared.cx, from, &batch) else { return };
-        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
+        if !copy.is_spared {
+            self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
+        }
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.copies.forget(&mut self.shared, &copy.id());
         let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| (entry.topic, Coming::Copy)));
@@ -74,6 +76,17 @@ impl<S: Store> Owner<S> {
             if let Some(need) = need {
                 copy.put_off(Waiting { entry: entry.clone(), place, need });
             }
+        }
+        if copy.is_spared && copy.is_plain() {
+            let shard = batch.entries[0].topic.shard();
+            return copy.announce(&mut self.shared, &mut self.pledges, shard);
+        }
+        // Only a receipt can say that it covers a part.
+        if std::mem::take(&mut copy.is_spared) {
+            if !batch.taken.is_valid(&self.shared.cx.federation) {
+                return;
+            }
+            self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
         }
         match self.copies.keep(&mut self.shared, &mut self.pledges, copy, &batch.entries) {
             Kept::No(missing) => missing.into_iter().for_each(|holding| self.want_now(from, holding)),

@@ -131,7 +131,14 @@ impl Cursors {
     }
 
     /// Trunks keep no order, so the state may be older than the one held.
-    pub fn hold(&mut self, source @ (relay, author): Source, state: State<'_>, viewers: u64, now: Time) {
+    pub fn hold(
+        &mut self,
+        source @ (relay, author): Source,
+        state: State<'_>,
+        viewers: u64,
+        stretch: u32,
+        now: Time,
+    ) {
         let held = self.held.get(&source);
         let is_waiting = held.is_some_and(|held| held.is_waiting);
         let (is_newer, replaced_bytes) = match state.form {
@@ -150,8 +157,13 @@ impl Cursors {
         }
         self.held_bytes[relay.index()] += state.record.len();
         self.held_bytes[relay.index()] -= replaced_bytes;
-        let tick = if viewers >= CROWD { CROWDS_CURSOR_TICK } else { CURSOR_TICK };
-        self.rides_from = self.released_at + if viewers >= CROWD { CROWDS_CURSOR_GAP } else { CURSOR_GAP };
+        let (tick, gap) = if viewers >= CROWD {
+            (CROWDS_CURSOR_TICK, CROWDS_CURSOR_GAP)
+        } else {
+            (CURSOR_TICK, CURSOR_GAP)
+        };
+        let tick = tick.max(CURSOR_TICK * stretch);
+        self.rides_from = self.released_at + gap;
         let is_quiet = now - self.released_at > 2 * tick;
         let wanted_by = if is_quiet { now } else { now + tick.saturating_sub(state.waited) };
         self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };

@@ -22,7 +22,7 @@ use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::{Pledge, Receipt, Taken};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
-use tessellate_wire::{Set, Time, Topic};
+use tessellate_wire::{Set, Shard, Time, Topic};
 
 use self::copying::Known;
 use self::index::PledgeIndex;
@@ -136,11 +136,15 @@ impl Pledges {
     /// This node is about to sync the whole batch, and doubts none of it.
     pub fn announce_covered(&mut self, cx: &Context, store: &mut impl Store, root: Hash) {
         let Some(open) = self.open.get(&root) else { return };
-        for relay in cx.id.relay.others().filter(|relay| *relay != open.taken.relay) {
-            let peer = cx.federation.owner(relay, open.group.shard());
-            self.covered.entry(peer).or_default().push(root);
-        }
+        self.tell_later(cx, open.taken.relay, open.group.shard(), root);
         self.close_if_covered(store, &root);
+    }
+
+    /// The same for a batch that this node has no pledge of.
+    pub fn tell_later(&mut self, cx: &Context, origin: RelayId, shard: Shard, root: Hash) {
+        for relay in cx.id.relay.others().filter(|relay| *relay != origin) {
+            self.covered.entry(cx.federation.owner(relay, shard)).or_default().push(root);
+        }
     }
 
     pub fn note_covered(&mut self, cx: &Context, store: &mut impl Store, by: RelayId, root: &Hash) {

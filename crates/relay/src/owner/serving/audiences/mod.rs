@@ -44,6 +44,8 @@ pub struct Audiences {
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
     ticks: Ticks,
+    /// The ladder's.
+    pub cursor_stretch: u32,
     /// Boards that have got their first viewer, of which the other relays have yet to be told.
     pub newly_viewed: Vec<BoardId>,
     /// Live readers that have just left, and when their board was last served.
@@ -301,7 +303,7 @@ impl Audiences {
         let viewers @ 1.. = audience.viewers() else { return };
         let cursors = audience.cursors.get_or_insert_default();
         let earlier = cursors.due();
-        cursors.hold(source, state, viewers, now);
+        cursors.hold(source, state, viewers, self.cursor_stretch, now);
         reschedule(&mut self.ticks, board, earlier, cursors.due());
         // In a drag the state follows an edit, whose writes have yet to be made.
         if audience.delivered_at == now {
