@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, World, ms, relay};
-use tessellate_wire::{GroupId, RelayId, Time};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tessellate_sim::{Dev, Setup, World, ms, relay};
+use tessellate_wire::{GroupId, RelayId, Rng, Time};
 
 const TEAMS: usize = 30;
 const STEP: Duration = Duration::from_millis(20);
@@ -112,9 +114,7 @@ fn assert_one_slow_machine_costs_only_the_detour(part: f64) -> Vec<usize> {
     slow_seats
 }
 
-/// A known issue. Its wait stays a little under the bound, and an edit meets that more than once.
 #[test]
-#[should_panic(expected = "edits took")]
 fn a_machine_with_about_a_third_of_its_processor_costs_only_the_detour() {
     [0.33, 0.3, 0.27].into_iter().for_each(|part| _ = assert_one_slow_machine_costs_only_the_detour(part));
 }
@@ -143,4 +143,46 @@ fn a_cell_recovers_after_three_of_its_machines_were_starved_in_a_storm() {
     let waits = town.work_for(10);
     let [most, slowest] = [90, 99].map(|nth| percentile(&waits.seen, nth));
     assert!(most < ms(1000) && slowest < ms(3000), "edits still take {most:?} and {slowest:?} to be seen");
+}
+
+/// Returns the longest that a new user's device took to publish its keys, or to look up another's.
+fn set_up_beside_stalling_nodes(seed: u64) -> Duration {
+    let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(seed) });
+    let (mut rng, nodes) = (Rng::seed_from_u64(seed), world.nodes());
+    let first = world.add_users::<1>()[0];
+    let (mut paused, mut awaited, mut longest) = (Vec::new(), Vec::new(), Duration::ZERO);
+    nodes.iter().for_each(|node| world.starve(*node, *[0.002, 0.005, 0.05].choose(&mut rng).unwrap()));
+    for step in 0.. {
+        let now = world.now();
+        if step < 100 && step % 4 == 0 {
+            let (device, user) = (world.add_user().0, world.user(first));
+            let lookup =
+                world.act(device, |core| core.with_membership(|membership, _| membership.look_up(user)));
+            awaited.push((now, device, lookup));
+        }
+        let node = *nodes.choose(&mut rng).unwrap();
+        if rng.random_bool(0.4) && paused.iter().all(|(_, other)| *other != node) {
+            world.pause(node);
+            paused.push((now + ms(*[150, 150, 300, 700, 2000].choose(&mut rng).unwrap()), node));
+        }
+        world.run_for(ms(100));
+        paused.extract_if(.., |(until, _)| *until <= now).for_each(|(_, node)| world.resume(node));
+        awaited.retain(|(_, device, lookup)| {
+            !lookup.is_answered() || !world.device(*device).membership().is_account_synced()
+        });
+        longest = longest.max(awaited.first().map_or(Duration::ZERO, |(since, ..)| now - *since));
+        if step >= 100 && awaited.is_empty() || longest > Duration::from_secs(60) {
+            break;
+        }
+    }
+    longest
+}
+
+#[test]
+fn new_devices_publish_and_look_up_keys_beside_stalling_nodes() {
+    let knob = |name: &str, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    for seed in knob("FROM", 0)..knob("TO", 2) {
+        let longest = set_up_beside_stalling_nodes(seed);
+        println!("seed {seed}: {longest:?}");
+    }
 }

@@ -11,3 +11,4 @@ pub mod pledges;
 mod progress;
 mod receiving;
 pub mod repeats;
+pub mod rereading;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
-use tessellate_wire::log::{LogId, Run};
+use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::peer::{BatchEntry, Instalment};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Holding, TopicPage};
@@ -14,12 +14,11 @@ use super::absorb::Absorbed;
 use super::copies::{Copy, Kept, Place, Waiting};
 use super::forwards::Whole;
 use super::parked::{Need, Slot};
+use super::rereading::Rereading;
 use crate::owner::Owner;
 use crate::owner::lookahead::Coming;
 use crate::owner::repair::pulls::{self, Answer};
-use crate::scheduler::Class;
-
-const READ_BYTES: usize = 4096;
+use crate::scheduler::{Class, LOOKUP_BYTES};
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_instalment(&mut self, from: NodeId, mut instalment: Instalment) {
@@ -65,11 +64,12 @@ impl<S: Store> Owner<S> {
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.copies.forget(&mut self.shared, &copy.id());
         let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| (entry.topic, Coming::Copy)));
+        let mut rereading = Rereading::default();
         for (index, (entry, mut place)) in batch.entries.iter().zip(places).enumerate() {
             self.shared.step_to(&lookahead, index);
             place.is_held = held.binary_search(&index).is_ok();
             let copied = self.shared.cx.counters.records_copied;
-            let need = self.try_cover(&mut copy, entry, &mut place);
+            let need = self.try_cover(&mut copy, entry, &mut place, &mut rereading);
             if self.shared.cx.counters.records_copied > copied {
                 self.retry_parked(entry.topic);
             }
@@ -157,13 +157,20 @@ impl<S: Store> Owner<S> {
     /// Returns the entry's topic, if it was still waiting.
     fn retry(&mut self, slot: Slot) -> Option<Topic> {
         let (mut copy, Waiting { entry, mut place, .. }) = self.copies.lend(slot)?;
-        let (topic, need) = (entry.topic, self.try_cover(&mut copy, &entry, &mut place));
+        let (topic, need) =
+            (entry.topic, self.try_cover(&mut copy, &entry, &mut place, &mut Rereading::default()));
         self.copies.give_back(&mut self.shared, slot, copy, need.map(|need| Waiting { entry, place, need }));
         Some(topic)
     }
 
     /// Viewers get a run as soon as it continues its log. Returns what a receipt for it has to wait for.
-    fn try_cover(&mut self, copy: &mut Copy, entry: &BatchEntry, place: &mut Place) -> Option<Need> {
+    fn try_cover(
+        &mut self,
+        copy: &mut Copy,
+        entry: &BatchEntry,
+        place: &mut Place,
+        rereading: &mut Rereading,
+    ) -> Option<Need> {
         let BatchEntry { topic, run, revoked, builds_on } = entry;
         if !self.shared.cx.owns(topic.shard()) {
             copy.leave_out(place);
@@ -171,6 +178,7 @@ impl<S: Store> Owner<S> {
         }
         if !place.is_held {
             let is_origins = run.log.relay == copy.origin().relay && !copy.is_outline;
+            let has_headers = copy.is_outline && matches!(topic, Topic::Board(_));
             let absorbed = if self.reserve.turns_away(
                 &mut self.shared,
                 copy.origin().relay,
@@ -183,11 +191,11 @@ impl<S: Store> Owner<S> {
             } else if is_origins {
                 self.reserve.charge(copy.origin().relay, run);
                 self.absorb(topic, run, copy.digests_at(place), place.end)
+            } else if has_headers && self.holds_outlined(topic, run, place.end, rereading) {
+                Absorbed::Held
             } else {
                 match self.look_for(topic, run.log, place.end) {
-                    Absorbed::Held if copy.is_outline && !self.is_true_outline(topic, run) => {
-                        Absorbed::Unverifiable
-                    }
+                    Absorbed::Held if has_headers => Absorbed::Unverifiable,
                     found => found,
                 }
             };
@@ -209,26 +217,23 @@ impl<S: Store> Owner<S> {
     }
 
     /// The log's hash vouches only for the digests. False headers would get a removed writer's edit a receipt.
-    fn is_true_outline(&mut self, topic: &Topic, run: &Run) -> bool {
-        let logs: Vec<LogId> = self.shared.topic(topic).kin(run.log).map(|span| span.log).collect();
-        let is_in = |log| {
-            let (mut outlines, mut position) = (run.records.iter().peekable(), run.after.position);
-            while outlines.peek().is_some() {
-                let stored = self.shared.store.read(topic, log, position, READ_BYTES);
-                let Some(stored) = stored.filter(|stored| stored.after.position == position) else {
-                    return false;
-                };
-                self.shared.cx.scheduler.charge(Class::Copies, stored.records.0.len());
-                for (record, given) in stored.records.iter().zip(&mut outlines) {
-                    if outline::of(record, &Record::digest(topic, record)) != given {
-                        return false;
-                    }
-                    position += 1;
-                }
-            }
-            true
+    fn holds_outlined(&mut self, topic: &Topic, run: &Run, end: Head, rereading: &mut Rereading) -> bool {
+        let kin = self.shared.topic(topic).kin(run.log).filter(|span| span.head.position >= end.position);
+        let logs: Vec<LogId> = kin.map(|span| span.log).collect();
+        let head_in = |log| {
+            (run.after.position..).zip(run.records.iter()).try_fold(run.after, |_, (position, given)| {
+                let stored = rereading.record(&self.shared.store, topic, log, position)?;
+                let record = stored.records.iter().next()?;
+                let digest = Record::digest(topic, record);
+                (outline::of(record, &digest) == given).then(|| stored.after.next(&digest))
+            })
         };
-        !matches!(topic, Topic::Board(_)) || logs.into_iter().any(is_in)
+        let is_held = logs.into_iter().map(head_in).any(|head| head == Some(end));
+        self.shared
+            .cx
+            .scheduler
+            .charge(Class::Copies, 2 * LOOKUP_BYTES * std::mem::take(&mut rereading.reads));
+        is_held
     }
 
     fn take_page(&mut self, from: NodeId, answer: &mut Answer, mut page: TopicPage) {

@@ -13,9 +13,9 @@ use tessellate_wire::prefetch::prefetch;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{Hash, Topic};
 
+use super::rereading::Rereading;
 use crate::epochs::Caller;
 use crate::owner::Owner;
-use crate::owner::bucket::ReadLogs;
 use crate::scheduler::LOOKUP_BYTES;
 
 /// Of each log. An older record is appended once more.
@@ -87,14 +87,14 @@ impl<S: Store> Owner<S> {
     /// Takes records of which some may be here already. The session gets receipts for its own either way, and for
     /// any chunk. Others' edits it only hands in, as every writer does that comes from a failed relay.
     pub(in crate::owner) fn take_again(&mut self, caller: Caller, topic: Topic, records: &Records) {
-        let (mut new, mut has_new_own) = (Vec::new(), false);
+        let (mut new, mut has_new_own, mut rereading) = (Vec::new(), false, Rereading::default());
         for record in records.iter() {
             let header = Header::of(record).filter(|header| {
                 matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Retired | Kind::Mail)
             });
             let is_own =
                 header.is_some_and(|header| header.author == caller.device || header.kind == Kind::Chunk);
-            match header.and_then(|_| self.find_stored(&topic, record)) {
+            match header.and_then(|_| self.find_recalled(&mut rereading, &topic, stub_of(&topic, record))) {
                 Some(run) if is_own => {
                     // What is new goes first, since a repeat's receipt must cover all that came before it.
                     self.take_all(topic, Records(std::mem::take(&mut new).into()), Some(caller.session));
@@ -110,25 +110,24 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn find_stored(&mut self, topic: &Topic, record: &[u8]) -> Option<Run> {
-        self.find_recalled(topic, stub_of(topic, record))
+        self.find_recalled(&mut Rereading::default(), topic, stub_of(topic, record))
     }
 
     /// A run of just that record.
-    pub(in crate::owner) fn find_recalled(&mut self, topic: &Topic, stub: Stub) -> Option<Run> {
+    pub(in crate::owner) fn find_recalled(
+        &mut self,
+        rereading: &mut Rereading,
+        topic: &Topic,
+        stub: Stub,
+    ) -> Option<Run> {
         let state = self.shared.topic(topic);
         // After a lie, a peer may refuse the story that holds it.
         let is_plain =
             |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
         let (log, position) = state.recent.find(stub).filter(|(log, _)| is_plain(log))?;
-        self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
-        let run = self
-            .shared
-            .at_hand()
-            .read_log(topic, log, position, 1)
-            .filter(|run| run.after.position == position)?;
-        let records = run.records.split_at(1).0;
-        let is_same = records.iter().next().is_some_and(|record| stub_of(topic, record) == stub);
-        is_same.then_some(Run { records, ..run })
+        let run = rereading.record(&self.shared.at_hand(), topic, log, position);
+        self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES * std::mem::take(&mut rereading.reads));
+        run.filter(|run| run.records.iter().all(|record| stub_of(topic, record) == stub))
     }
 }
 

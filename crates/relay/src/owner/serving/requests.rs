@@ -15,6 +15,7 @@ use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::lookahead::Coming;
+use crate::owner::replication::rereading::Rereading;
 use crate::owner::retention::allowances::{charge_group, charge_handed_in};
 use crate::owner::revocations::SUSPENDED;
 use crate::timers::RATE_BURST;
@@ -232,7 +233,9 @@ impl<S: Store> Owner<S> {
             Topic::Keys(user) if user == caller.user => {}
             _ => return Err(Refusal::Malformed("this topic's records cannot be recalled".into())),
         }
-        let runs: Vec<_> = stubs.iter().filter_map(|stub| self.find_recalled(&topic, *stub)).collect();
+        let rereading = &mut Rereading::default();
+        let runs: Vec<_> =
+            stubs.iter().filter_map(|stub| self.find_recalled(rereading, &topic, *stub)).collect();
         let records = Records(runs.iter().map(|run| &run.records.0[..]).collect::<Vec<_>>().concat().into());
         self.check_submission(caller, topic, &records, None)?;
         runs.iter().for_each(|run| self.vouch_again(topic, run, caller.session));

@@ -24,6 +24,8 @@ use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES};
 
 /// Beyond this, a session that adds to it is served or refused at once.
 const MAX_BYTES: usize = 128 << 20;
+/// Of a session's last requests, with its next one.
+const MOST_COMPARED: usize = 64;
 /// A question to each peer, and its answer.
 const ROUND_BYTES: usize = 2 * (RELAYS - 1) * MESSAGE_BYTES;
 /// Sessions that are under way outweigh new ones, so that what has been begun is finished before it times out.
@@ -65,7 +67,14 @@ impl WaitingRoom {
             self.untold.push_back((now, caller.session));
             Queue { caller, since: now, requests: VecDeque::new() }
         });
-        queue.requests.push_back((request, bytes));
+        // A device that has waited long asks again. Its place is kept, and the work is done once.
+        let last =
+            queue.requests.iter_mut().rev().take(MOST_COMPARED).find(|(it, _)| it.topic() == request.topic());
+        match last.filter(|(earlier, _)| now - queue.since >= CROWDED_AFTER && supersedes(&request, earlier))
+        {
+            Some(earlier) => self.bytes -= std::mem::replace(earlier, (request, bytes)).1,
+            None => queue.requests.push_back((request, bytes)),
+        }
     }
 }
 
@@ -79,7 +88,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn admit(&mut self, caller: Caller, request: Request) {
         let (session, price) = (caller.session, price_of(&request));
         let is_first = || !self.waiting.queues.contains_key(&session);
-        if is_edit(&request) || price == 0 && is_first() {
+        if is_edit(&request) || matches!(request, Request::Presence { .. }) || price == 0 && is_first() {
             return self.serve(caller, request);
         }
         if is_first() {
@@ -184,6 +193,14 @@ impl<S: Store> Owner<S> {
 pub fn is_edit(request: &Request) -> bool {
     matches!(request, Request::Submit { .. } | Request::Recall { .. } | Request::Notice { .. })
         && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
+}
+
+fn supersedes(request: &Request, earlier: &Request) -> bool {
+    match (request, earlier) {
+        (Request::Subscribe { opening: Some(_), .. }, Request::Subscribe { .. }) => true,
+        (Request::Lookup { nonce, .. }, Request::Lookup { nonce: earlier, .. }) => nonce == earlier,
+        _ => request == earlier && price_of(request) > 0,
+    }
 }
 
 fn needs_briefing(request: &Request) -> bool {
