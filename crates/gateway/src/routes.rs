@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_wire::chooser::{self, Condition, Standing};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::Health;
-use tessellate_wire::{NodeId, RelayId, Shard};
+use tessellate_wire::{NodeId, RelayId, Shard, Shards};
 
 use crate::context::Context;
 use crate::peers::Peer;
@@ -43,32 +43,41 @@ impl Routes {
         &mut self.0[usize::from(shard.0)]
     }
 
-    /// An owner that `is_quiet` may be about to count as silent.
+    /// An owner that `is_quiet` may be about to count as silent. It shows the same for all its shards that are not `filling`.
     pub fn review(
         &mut self,
         cx: &Context,
         shown: impl Fn(NodeId, Shard) -> Option<Condition>,
         is_quiet: impl Fn(NodeId) -> bool,
+        filling: &Shards,
     ) -> Review {
         let mut review = Review::default();
         let next_move = cx.federation.operator(cx.id.relay).plan.moves.first();
+        let mut last = None;
         for (shard, route) in (0..).map(Shard).zip(&mut self.0) {
             let Some(owner) = route else { continue };
+            // A shard that is about to move will need a stand-in, and then its heir.
+            let heir =
+                next_move.filter(|planned| planned.shards.contains(&shard.0)).map(|planned| planned.to);
+            let owners = RelayId::ALL.map(|relay| cx.federation.owner(relay, shard));
+            // Neighbours nearly always share all that decides, and a starved node reviews at every tick.
+            let case = (!filling.contains(&shard.0)).then_some((*owner, owners, heir));
+            if case.is_some() && case == last {
+                continue;
+            }
             let shown = &|owner| shown(owner, shard);
             let still_owns = cx.federation.owner(owner.relay, shard) == *owner;
             let (best, home) = (choose(cx, shard, still_owns.then_some(*owner), shown), home(cx, shard));
+            last = case.filter(|_| best == *owner);
             if best != *owner {
                 review.left.entry(std::mem::replace(owner, best)).or_default().push(shard.0);
             }
             let is_lagging = shown(best) == Some(Condition::Impaired);
-            // A shard that is about to move will need a stand-in, and then its heir.
-            let heir =
-                next_move.filter(|planned| planned.shards.contains(&shard.0)).map(|planned| planned.to);
             review.to_probe.extend(heir.map(|number| NodeId { number, ..home }));
             // All at once, since trying them in turn would take a timeout for each that is down too.
             let is_in_doubt = heir.is_some() || is_quiet(best) || best != home && shown(best).is_none();
             if is_lagging || is_in_doubt {
-                review.to_probe.extend(RelayId::ALL.map(|relay| cx.federation.owner(relay, shard)));
+                review.to_probe.extend(owners);
             } else if best != home {
                 review.to_probe.insert(home);
             }

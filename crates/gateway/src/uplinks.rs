@@ -152,8 +152,10 @@ impl Uplinks {
             return BTreeMap::new();
         }
         let is_quiet = |owner| self.links.remote.get(&owner).is_some_and(|link| link.is_quiet(cx));
-        let mut review =
-            self.routes.review(cx, |owner, shard| self.links.condition_for(cx, owner, shard), is_quiet);
+        let remote = self.links.remote.values().map(|link| &link.filling.shards);
+        let filling = Shards::from_iter(remote.chain([&self.links.local_filling]));
+        let shown = |owner, shard| self.links.condition_for(cx, owner, shard);
+        let mut review = self.routes.review(cx, shown, is_quiet, &filling);
         self.is_put_off = review.is_put_off;
         review.to_probe.remove(&cx.id);
         review.to_probe.into_iter().for_each(|owner| _ = self.links.open(cx, owner));

@@ -22,8 +22,8 @@ const COMPARED_OVER: Duration = Duration::from_secs(3);
 const SPARED_HEIGHT: f32 = 1.5;
 /// Of its devices, what a node sends away in a tick while its work waits [`SLOW_WAIT`] and its peers' not at all.
 const SHARE_PER_TICK: f32 = 1.0 / 16.0;
-/// What it takes back in a second while it is prompt without them, but still spared.
-const SHARE_BACK_PER_S: f32 = 1.0 / 32.0;
+/// What it takes back in a second while its work waits [`EASY_WAIT`] without them. A longer wait takes back less.
+const SHARE_BACK_PER_S: f32 = 1.0 / 64.0;
 
 /// Each includes those before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,7 +127,7 @@ impl Ladder {
         let live = self.measure(span, others.unwrap_or(MOST_STRAIN));
         // In between it stays, since it may be prompt only for what it has given up.
         if live >= STRAINED_WAIT {
-            self.height += live.div_duration_f32(2 * STRAINED_WAIT).min(1.0);
+            self.height += live.div_duration_f32(2 * STRAINED_WAIT);
         } else if live < EASY_WAIT {
             self.height -= span.div_duration_f32(RUNG_LASTS);
         }
@@ -151,7 +151,7 @@ impl Ladder {
             }
             Some(others) if self.strain >= others.max(SHORT_WAIT) => self.sent_away,
             Some(others) if others < SHORT_WAIT && self.height >= SPARED_HEIGHT && live >= EASY_WAIT => {
-                self.sent_away - SHARE_BACK_PER_S * span.as_secs_f32()
+                self.sent_away - SHARE_BACK_PER_S * span.as_secs_f32() * EASY_WAIT.div_duration_f32(live)
             }
             _ => 0.0,
         };
@@ -231,30 +231,34 @@ mod tests {
 
     #[test]
     fn the_rungs_are_climbed_in_order() {
-        let mut rungs = Vec::from_iter((1..40).map(|ticks| after(vec![400; ticks], 0).rung()));
+        let mut rungs =
+            Vec::from_iter((1..60).map(|ticks| after((0..ticks).map(|tick| 10 * tick), 0).rung()));
         rungs.dedup();
         assert_eq!(rungs, [Rung::Prompt, Rung::Thrifty, Rung::Spared, Rung::Slow, Rung::Starved]);
-        assert_eq!([19, 20].map(|ticks| after(vec![400; ticks], 0).rung()), [Rung::Slow, Rung::Starved]);
+        assert_eq!(
+            [6, 7, 20].map(|ticks| after(vec![400; ticks], 0).rung()),
+            [Rung::Spared, Rung::Slow, Rung::Starved]
+        );
     }
 
     #[test]
     fn a_node_stays_on_the_rung_that_has_made_it_prompt_until_it_has_time_to_spare() {
         let rung = |late, then| after(vec![30; late].into_iter().chain([then; 50]), 0).rung();
         assert_eq!([rung(2, 15), rung(9, 15), rung(9, 5)], [Rung::Thrifty, Rung::Spared, Rung::Prompt]);
-        assert_eq!(after([90; 100], 0).rung(), Rung::Spared);
+        assert_eq!(after([70; 100], 0).rung(), Rung::Spared);
     }
 
     #[test]
     fn a_node_sends_away_only_as_many_as_it_must_and_as_its_peers_have_room_for() {
-        let enough = after([250; 10].into_iter().chain([70; 50]), 0);
+        let enough = after([250; 8].into_iter().chain([70; 50]), 0);
         assert_eq!((enough.sent_away(), enough.room(), enough.rung()), (0.1875, 0, Rung::Slow));
-        assert!(after([250; 10].into_iter().chain([70; 50]), 60).sent_away() < 0.13);
+        assert!(after([250; 8].into_iter().chain([70; 50]), 60).sent_away() < 0.1);
     }
 
     #[test]
     fn it_takes_them_back_soon_if_its_machine_has_recovered_and_slowly_if_they_were_too_many() {
-        let rung = |wait, ticks| after([250; 12].into_iter().chain(vec![wait; ticks]), 0).rung();
-        assert_eq!([rung(5, 15), rung(25, 50), rung(25, 120)], [Rung::Spared, Rung::Slow, Rung::Spared]);
+        let rung = |wait, ticks| after([250; 8].into_iter().chain(vec![wait; ticks]), 0).rung();
+        assert_eq!([rung(5, 15), rung(25, 100), rung(25, 200)], [Rung::Spared, Rung::Slow, Rung::Spared]);
     }
 
     #[test]

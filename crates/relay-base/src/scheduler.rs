@@ -24,7 +24,7 @@ const READERS_DAMPING: usize = 8;
 pub enum Class {
     /// Other relays' batches and answers. They finish work that is under way, so they outweigh all that starts more.
     Copies,
-    /// Their questions for witnesses, of which a crowd of new sessions brings far more than batches.
+    /// Their questions for witnesses and lookups, of which a crowd of new sessions brings far more than batches.
     Witnesses,
     /// What the brake has held back.
     Writers,

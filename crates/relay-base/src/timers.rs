@@ -22,8 +22,8 @@ pub const EASY_WAIT: Duration = Duration::from_millis(10);
 pub const RUNG_LASTS: Duration = Duration::from_secs(3);
 /// A node's work waits this long: it has no room for another's devices.
 pub const SHORT_WAIT: Duration = Duration::from_millis(50);
-/// It keeps waiting this long, which is about what the way round by another relay costs: the node sends devices there.
-pub const SLOW_WAIT: Duration = Duration::from_millis(100);
+/// It keeps waiting this long, so that its slowest edits would gain by the way round: the node sends devices elsewhere.
+pub const SLOW_WAIT: Duration = Duration::from_millis(80);
 /// It still does, this long after the last device was sent away: the node is starved.
 pub const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// A starved node tries live work again, since its machine may do by now.
@@ -34,6 +34,8 @@ pub const STARVED_BEAT: Duration = Duration::from_millis(80);
 pub const LATE_TURN: Duration = Duration::from_millis(20);
 /// A batch has waited this long: it is dropped. One pull fetches the records of hundreds.
 pub const LATE: Duration = Duration::from_millis(500);
+/// A peer's question for a device has waited this long: it is dropped. The device has asked again, or moved.
+pub const QUESTION_LASTS: Duration = Duration::from_secs(5);
 /// Work has waited this long: the node was paused and not busy, and has missed records. So it is also the most that a
 /// busy peer is taken to lag.
 pub const PAUSE: Duration = Duration::from_secs(2);

@@ -24,7 +24,7 @@ pub struct Intake {
 pub struct Waiting {
     pub from: NodeId,
     pub frame: Vec<u8>,
-    read_at: Time,
+    pub read_at: Time,
 }
 
 impl Intake {

@@ -10,6 +10,7 @@ mod intake;
 mod job;
 mod node;
 mod owner;
+mod questions;
 
 pub use door::Door;
 pub use job::{Job, JobDone, Pool};

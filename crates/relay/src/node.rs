@@ -22,14 +22,13 @@ use crate::job::{self, Outcome};
 use crate::ladder::{Ladder, Rung};
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
-use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
+use crate::questions::Questions;
+use crate::scheduler::{Class, MESSAGE_BYTES, Scheduler};
 use crate::timers::{OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
 use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, SessionId, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
 const LOCAL_AT_ONCE: usize = 128;
-/// For witnesses. Devices ask again for any that are dropped.
-const MAX_QUESTIONS: usize = 65_536;
 /// Opening a board takes several round trips in any case, so a request may wait this many times as long as an edit.
 const REQUESTS_PATIENCE: u32 = 8;
 
@@ -44,8 +43,7 @@ pub struct Node<S> {
     put_off: Intake,
     lag: Lag,
     logged_rung: Rung,
-    /// Taken out of the frames of `live`, so that no batch waits behind them.
-    questions: VecDeque<(NodeId, PeerMessage)>,
+    questions: Questions,
     /// When the core last wanted its next turn.
     due: Time,
     next_tick: Time,
@@ -121,7 +119,7 @@ impl<S: Store> Node<S> {
             put_off: Intake::default(),
             lag: Lag::default(),
             logged_rung: Rung::Prompt,
-            questions: VecDeque::new(),
+            questions: Questions::default(),
             due: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
@@ -193,7 +191,7 @@ impl<S: Store> Node<S> {
         match lane {
             Lane::Bulk => self.bulk.push(now, from, frame),
             Lane::Live if has_time && self.live.is_empty() && cx.scheduler.has_credit(Class::Copies) => {
-                let cost = self.handle_peer_messages(from, frame, true);
+                let cost = self.handle_peer_messages(from, frame, now, true);
                 self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
             }
             Lane::Live => self.live.push(now, from, frame),
@@ -214,7 +212,7 @@ impl<S: Store> Node<S> {
     }
 
     fn handle_unqueued(&mut self, from: NodeId, frame: &[u8]) {
-        let cost = self.handle_peer_messages(from, frame, true);
+        let cost = self.handle_peer_messages(from, frame, self.owner.shared.cx.now(), true);
         self.owner.shared.cx.scheduler.charge_unqueued(cost);
     }
 
@@ -232,7 +230,13 @@ impl<S: Store> Node<S> {
     }
 
     /// Returns what they cost.
-    fn handle_peer_messages(&mut self, from: NodeId, mut frame: &[u8], takes_batches: bool) -> usize {
+    fn handle_peer_messages(
+        &mut self,
+        from: NodeId,
+        mut frame: &[u8],
+        read_at: Time,
+        takes_batches: bool,
+    ) -> usize {
         let mut cost = frame_cost(frame);
         while let Some(message) =
             codec::take_message(&mut frame, |unread| live::from_peer(unread, &mut self.owner.shared.cx.pool))
@@ -259,10 +263,8 @@ impl<S: Store> Node<S> {
                 }
                 Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
-                Ok(question @ PeerMessage::AskWitness { .. }) => {
-                    if self.questions.len() < MAX_QUESTIONS {
-                        self.questions.push_back((from, question));
-                    }
+                Ok(question) if Questions::price_of(&question).is_some() => {
+                    self.questions.push(read_at, from, question);
                     continue;
                 }
                 Ok(message) => self.owner.handle_peer(from, message),
@@ -558,19 +560,20 @@ impl<S: Store> Node<S> {
             if is_late {
                 self.fall_behind();
             }
-            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, !is_late);
+            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, waiting.read_at, !is_late);
             self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
         }
         while self.owner.shared.cx.scheduler.has_credit(Class::Witnesses)
-            && let Some((from, question)) = self.questions.pop_front()
+            && let Some((from, question)) = self.questions.pop(now)
         {
+            let price = Questions::price_of(&question).expect("only questions wait there");
+            self.owner.shared.cx.scheduler.charge(Class::Witnesses, price);
             self.owner.handle_peer(from, question);
-            self.owner.shared.cx.scheduler.charge(Class::Witnesses, LOOKUP_BYTES);
         }
         while self.owner.shared.cx.scheduler.has_credit(Class::Storing)
             && let Some((waiting, _)) = self.bulk.pop(now)
         {
-            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, false);
+            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, waiting.read_at, false);
             self.owner.shared.cx.scheduler.charge(Class::Storing, cost);
         }
     }

@@ -68,6 +68,8 @@ pub const LEVEL_WITHIN: Duration = ERA.saturating_mul(3);
 pub const LONGEST_REPAIR: Duration = Duration::from_secs(60);
 /// A request has waited this long: its device is told to expect a wait, well before it would ask again.
 pub const CROWDED_AFTER: Duration = Duration::from_secs(1);
+/// A device that found the waiting room full may ask again.
+pub const FULL_FOR: Duration = Duration::from_secs(5);
 /// A gateway has sent nothing: its sessions are forgotten.
 pub const GATEWAY_SILENCE: Duration = Duration::from_secs(5);
 /// A board's deliveries are this far ahead of their rate: the next is held. A few edits a second never are.

@@ -14,15 +14,15 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_NEWS_GROUPS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::news::Known;
-use tessellate_wire::{GroupId, Map, Time, Topic, encode};
+use tessellate_wire::{GroupId, Map, Refusal, Time, Topic, encode};
 
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
-use crate::owner::timers::CROWDED_AFTER;
+use crate::owner::timers::{CROWDED_AFTER, FULL_FOR};
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES};
 
-/// Beyond this, a session that adds to it is served or refused at once.
+/// Beyond this, a session that adds to it is refused whatever has a price, and served the rest.
 const MAX_BYTES: usize = 128 << 20;
 /// Of a session's last requests, with its next one.
 const MOST_COMPARED: usize = 64;
@@ -104,7 +104,13 @@ impl<S: Store> Owner<S> {
         }
         self.waiting.push(caller, request, self.shared.cx.now());
         if self.waiting.bytes > MAX_BYTES {
-            self.waiting.remove(session).into_iter().for_each(|(request, _)| self.serve(caller, request));
+            for (request, _) in self.waiting.remove(session) {
+                let later = Refusal::Later { retry_ms: FULL_FOR.as_millis() as u32 };
+                match price_of(&request) {
+                    0 => self.serve(caller, request),
+                    _ => self.shared.refuse(session, request.topic(), request.operation(), later),
+                }
+            }
         }
     }
 
