@@ -410,7 +410,10 @@ impl<S: Store> Node<S> {
         let put_off = self.put_off.wait(now);
         self.owner.shared.cx.unread_for = put_off;
         let stood = queued.max(put_off).max(now - self.due);
-        self.owner.shared.cx.ladder.note_turn(now, stood, stood.max(oldest) + last_turn);
+        // Or its own longer turns would keep it thrifty.
+        let chosen = self.owner.shared.cx.limits.batch_spacing() * (self.turn_stretch() - 1);
+        let met = (stood.max(oldest) + last_turn).saturating_sub(chosen);
+        self.owner.shared.cx.ladder.note_turn(now, stood, met);
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
