@@ -45,3 +45,23 @@ impl Questions {
         Some((from, question))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn questions_are_answered_in_order_until_they_are_late_and_dropped_when_they_are_stale() {
+        let answered_at = |now_ms: u64| {
+            let mut questions = Questions::default();
+            for number in 0..3 {
+                let from = NodeId { relay: RelayId::ALL[0], number };
+                questions.push(Time(100_000 * u64::from(number)), from, PeerMessage::Pulse);
+            }
+            Vec::from_iter(std::iter::from_fn(|| Some(questions.pop(Time(1000 * now_ms))?.0.number)))
+        };
+        assert_eq!([300, 900, 5_050].map(answered_at), [vec![0, 1, 2], vec![2, 1, 0], vec![2, 1]]);
+    }
+}

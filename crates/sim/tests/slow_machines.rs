@@ -178,11 +178,10 @@ fn set_up_beside_stalling_nodes(seed: u64) -> Duration {
     longest
 }
 
+/// In these runs three nodes of one cell get more questions than they can answer.
 #[test]
 fn new_devices_publish_and_look_up_keys_beside_stalling_nodes() {
-    let knob = |name: &str, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    for seed in knob("FROM", 0)..knob("TO", 2) {
-        let longest = set_up_beside_stalling_nodes(seed);
-        println!("seed {seed}: {longest:?}");
+    for seed in [2, 10] {
+        assert!(set_up_beside_stalling_nodes(seed) < Duration::from_secs(60), "seed {seed} is stuck");
     }
 }
