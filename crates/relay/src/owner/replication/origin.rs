@@ -144,7 +144,11 @@ impl Origin {
             let Some(batch) = self.sent.get_mut(root) else { continue };
             let peers = cx.peers.enough_of(batch.peers.iter().copied());
             let is_unsaved = batch.unsaved_authors() > 0;
+            let needs_spared = batch.needs_spared(&peers, now);
             for (peer, sent_at) in &mut batch.unanswered {
+                if batch.copied_by.contains(peer.relay) && !needs_spared {
+                    continue;
+                }
                 let progress = self.progress.entry(*peer).or_default();
                 // A full trunk still holds what it was given, and would deliver an old batch too late.
                 if progress.is_congested && (sent_at.is_some() || now - batch.sent_at > WINDOW) {
@@ -524,6 +528,13 @@ fn outline_of(message: &[u8], tree: &Tree) -> Bytes {
 }
 
 impl SentBatch {
+    /// Whether the `live` peers that have not left it unsigned are too few, or fail to. In an overload they are only late.
+    fn needs_spared(&self, live: &[(NodeId, Duration)], now: Time) -> bool {
+        let signers = live.iter().filter(|(peer, _)| !self.copied_by.contains(peer.relay)).count();
+        !self.authors.is_empty() && signers < SETTLED_RELAYS - 1
+            || self.unsaved_authors() > 0 && now - self.sent_at > PAUSE
+    }
+
     fn unsaved_authors(&self) -> usize {
         self.authors.iter().filter(|author| author.signers < SAVED_RELAYS).count()
     }
