@@ -8,6 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Keyspace};
 use lsm_tree::SeqNo;
 
@@ -20,6 +21,9 @@ const FULL_RUNS: usize = 200;
 /// Each reader holds the files of its own version, so the tree need keep no older value or version for it.
 const KEEP_NOTHING_OLD: SeqNo = SeqNo::MAX;
 const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
+/// Choosing a step takes time with the square of a level's files. Beyond this many in all, files and levels grow instead.
+/// The tree then stays at four levels, of which the largest that is drained has 800 files.
+const MOST_FILES: u64 = 5120;
 
 /// Dropping it waits for the present step.
 pub struct Compactor {
@@ -29,6 +33,7 @@ pub struct Compactor {
 
 struct Shared {
     keyspace: Keyspace,
+    least_file_bytes: u64,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -44,9 +49,9 @@ struct State {
 
 impl Compactor {
     /// It begins with whatever the last run left undone.
-    pub fn start(keyspace: Keyspace) -> Outcome<Compactor> {
+    pub fn start(keyspace: Keyspace, least_file_bytes: u64) -> Outcome<Compactor> {
         let state = Mutex::new(State { is_due: true, ..State::default() });
-        let shared = Arc::new(Shared { keyspace, state, changed: Condvar::new() });
+        let shared = Arc::new(Shared { keyspace, least_file_bytes, state, changed: Condvar::new() });
         let for_thread = shared.clone();
         let thread =
             std::thread::Builder::new().name("store-compact".into()).spawn(move || for_thread.run())?;
@@ -119,7 +124,7 @@ impl Shared {
     fn step(&self) -> lsm_tree::Result<bool> {
         let tree = &self.keyspace.tree;
         let before = tree.current_version().id();
-        tree.compact(self.keyspace.config.compaction_strategy.clone(), KEEP_NOTHING_OLD)?;
+        tree.compact(Arc::new(strategy(self.least_file_bytes, tree.disk_space())), KEEP_NOTHING_OLD)?;
         let after = tree.current_version();
         // The strategy looks only at the fullest level, and does nothing if every merge there would be too large.
         if after.id() == before && after.l0().run_count() >= FULL_RUNS {
@@ -141,6 +146,12 @@ impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
+}
+
+pub fn strategy(least_file_bytes: u64, index_bytes: u64) -> Leveled {
+    let file_bytes = least_file_bytes.max(index_bytes / MOST_FILES);
+    // Every flush spans all keys, so merging fewer times, in smaller levels, halves the cost.
+    Leveled::default().with_l0_threshold(8).with_table_target_size(file_bytes)
 }
 
 impl Drop for Compactor {

@@ -7,14 +7,13 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{SeqNo, Tree};
 
 use super::Options;
-use super::compactor::Compactor;
+use super::compactor::{Compactor, strategy};
 use crate::engine::backend::{Failure, Outcome, Sink};
 
 /// Fields drop in order.
@@ -42,18 +41,19 @@ impl Index {
         // Workers would only compact. Ingestion does not block once their queue is full.
         let database = builder.worker_threads_unchecked(0).open()?;
         let keyspace = database.keyspace("index", || {
-            let compaction =
-                Leveled::default().with_l0_threshold(8).with_table_target_size(options.index_file_bytes);
             KeyspaceCreateOptions::default()
-                // Every flush spans all keys, so merging fewer times, in smaller levels, halves the cost.
-                .compaction_strategy(Arc::new(compaction))
+                .compaction_strategy(Arc::new(strategy(options.index_file_bytes, 0)))
                 // Records are ciphertext and keys are hashes.
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 // A whole file's filter is too large for the cache, and would be read again for each key.
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         })?;
-        Ok(Index { compactor: Compactor::start(keyspace.clone())?, keyspace, _database: database })
+        Ok(Index {
+            compactor: Compactor::start(keyspace.clone(), options.index_file_bytes)?,
+            keyspace,
+            _database: database,
+        })
     }
 
     /// Data enters only by ingestion, so a version's files are all there is to read.
