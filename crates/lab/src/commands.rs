@@ -191,6 +191,7 @@ fn host(arguments: &HostArguments) -> Result<()> {
     let (timeline, clock, mut tally) = (workload.timeline(), RunClock::default(), Tally::new(&workload));
     let network = Network::new(&workload.links, &timeline);
     ensure!(!network.cuts_trunks(), "only a local run can cut trunks");
+    crate::cluster::add_ballast(&nodes, &workload)?;
     let mut host = Host::start(nodes.clone(), arguments.node_lab.as_deref(), &[])?;
     let start = arguments
         .start_at

@@ -130,6 +130,7 @@ impl Relays {
             node.config.disk.memory = memory.path().into();
             node.save()?;
         }
+        crate::cluster::add_ballast(&cluster.nodes, workload)?;
         let mut host = Host::start(cluster.nodes, options.node_lab.as_deref(), &options.pins.relay_cpus)?;
         host.wait_until_ready()?;
         Ok(Relays { host, trunks, _memory: memory })

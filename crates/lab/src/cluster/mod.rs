@@ -1,5 +1,6 @@
 //! The nodes on one machine: starts them, plays the timeline's faults on them and reads what they use.
 
+mod ballast;
 mod evictor;
 mod node;
 mod reading;
@@ -10,8 +11,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tessellate_node::Report;
 use tessellate_node::cluster::{Cluster, ClusterNode, Layout, PORTS_PER_NODE, Place};
+use tessellate_node::{Home, Report};
 use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
@@ -69,6 +70,18 @@ pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster
         node.save()?;
     }
     Ok(cluster)
+}
+
+/// Call it before the nodes' first start.
+pub fn add_ballast(nodes: &[ClusterNode], workload: &Workload) -> Result<()> {
+    nodes.iter().filter(|_| workload.ballast_mib > 0).try_for_each(|node| {
+        let shards = Home::open(&node.config_path())?.shards();
+        if shards.is_empty() {
+            Ok(())
+        } else {
+            ballast::fill(&node.data_dir(), &shards, workload.ballast_mib)
+        }
+    })
 }
 
 impl Host {

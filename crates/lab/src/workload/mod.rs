@@ -49,6 +49,9 @@ pub struct Workload {
     pub tuning: Tuning,
     /// In place of the nodes' default.
     pub cache_mib: Option<u64>,
+    /// What each owner's store holds of made-up groups when the run begins.
+    #[serde(default)]
+    pub ballast_mib: u64,
     #[serde(default)]
     pub devices: DeviceSettings,
     pub teams: Vec<TeamClass>,
