@@ -1,7 +1,7 @@
 //! Reading ahead of the core, on other threads.
 //!
-//! A fetch only brings things into the caches, and the core then reads as ever. So what has changed in between needs
-//! no care, and a wrong guess of what will be read costs a wait and never an answer.
+//! The core still reads as ever, and finds what was fetched in memory. So what has changed in between needs no care of
+//! it, and a wrong guess of what will be read costs a wait and never an answer.
 
 use std::ops::Range;
 

@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use rand::{RngExt, SeedableRng};
 use tessellate_storage::{
-    Condition, DiskStore, Event, MemoryStore, Options, SimDisk, SimStore, Store, Ticket,
+    Condition, DiskStore, Event, MemoryStore, Options, Read, SimDisk, SimStore, Store, Ticket,
 };
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::Record;
@@ -50,6 +50,38 @@ fn a_crash_keeps_a_prefix_of_the_commits_with_every_synced_one() {
         }
     }
     assert!(commits_lost > 100, "the crashes never bit");
+}
+
+#[test]
+fn what_a_fetch_has_found_is_never_read_once_it_is_out_of_date() {
+    for seed in 0..300 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let mut store = SimStore::recover(SimDisk::new(rng), rng.random_range(200..3_000)).unwrap();
+        let (mut model, mut running) = (MemoryStore::default(), Vec::new());
+        for _ in 0..1000 {
+            match rng.random_range(0..100) {
+                0..20 => write(rng, &mut model, &mut store, 60),
+                20..35 => _ = (store.commit(), store.step_log()),
+                35..40 => store.step_flush(),
+                40..55 => {
+                    let ((topic, log), max_bytes) = (pick_log(rng), 1 << rng.random_range(0..12));
+                    let reads = vec![
+                        Read::Row(pick_key(rng)),
+                        Read::Rows { keys: pick_key(rng)..pick_key(rng), limit: rng.random_range(0..6) },
+                        Read::Run { topic, log, position: rng.random_range(0..20), max_bytes },
+                        Read::Records { topic: pick_log(rng).0, cursor: Vec::new(), max_bytes },
+                    ];
+                    running.extend(store.fetch(reads, false));
+                }
+                55..70 if !running.is_empty() => {
+                    let ended = running.swap_remove(rng.random_range(0..running.len()));
+                    store.end_fetch(ended);
+                    assert_eq!(store.poll_fetched(), Some(ended));
+                }
+                _ => compare_reads(rng, &model, &store),
+            }
+        }
+    }
 }
 
 #[test]

@@ -114,6 +114,8 @@ fn a_read_that_waits_for_the_disk_is_counted_and_a_fetched_one_does_not_wait() {
         .fetch(vec![Read::Run { topic: TOPIC, log: LOG, position: 0, max_bytes: usize::MAX }], false)
         .unwrap();
     woken.recv_timeout(Duration::from_secs(60)).unwrap();
+    store.poll_fetched().unwrap();
+    evict();
     assert_eq!(blocked_by_a_read(&store), 0);
 }
 

@@ -386,7 +386,7 @@ impl<S: Store> Owner<S> {
         self.serve_fetches();
         // Whatever devices have asked, peers get their share.
         self.shared.heavy_reads.end_turn();
-        self.peer_reads.serve(&mut self.shared, &mut self.feed);
+        self.peer_reads.serve(&mut self.shared, &mut self.feed, &mut self.fetching);
         self.shared.announce_viewers();
         self.shared.heavy_reads.end_turn();
     }
@@ -502,7 +502,7 @@ impl<S: Store> Owner<S> {
     pub fn sweep(&mut self) {
         self.shared.evict_topics();
         self.tidy_fetching();
-        self.allowances.settle(&mut self.shared);
+        self.settle_allowances();
         self.shared.audiences.sweep(self.shared.cx.now());
     }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tessellate_storage::{FetchId, Read};
 use tessellate_wire::NodeId;
 
 use super::{Place, Step, World};
@@ -31,16 +30,12 @@ impl World {
     }
 
     pub(super) fn start_fetches(&mut self, node: NodeId) {
-        while let Some((id, reads)) =
+        while let Some(id) =
             self.machine(node).core.as_mut().and_then(|core| core.store_mut().inner.poll_fetch())
         {
             let machine = self.machine(node);
             let (life, most) = (machine.host.life, machine.fetch_time.as_micros() as u64);
-            self.schedule_in("fetch", most / 2..most + 1, Step::Fetch { node, life, id, reads });
+            self.schedule_in("fetch", most / 2..most + 1, Step::Fetch { node, life, id });
         }
-    }
-
-    pub(super) fn end_fetch(&mut self, node: NodeId, id: FetchId, reads: &[Read]) {
-        self.feed_node(node, |core| core.store_mut().inner.end_fetch(id, reads));
     }
 }

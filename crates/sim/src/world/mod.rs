@@ -30,7 +30,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_relay::{Boot, BucketJob, Job, Limits};
-use tessellate_storage::{FetchId, Read};
+use tessellate_storage::FetchId;
 use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
@@ -116,7 +116,7 @@ enum Step {
     Socket { socket: usize, direction: Direction },
     Log { node: NodeId, life: u64 },
     Flush { node: NodeId, life: u64 },
-    Fetch { node: NodeId, life: u64, id: FetchId, reads: Vec<Read> },
+    Fetch { node: NodeId, life: u64, id: FetchId },
     Job { node: NodeId, life: u64, job: Box<Job> },
     Bucket { node: NodeId, life: u64, job: Box<BucketJob> },
     Map(NodeId),
@@ -368,7 +368,9 @@ impl World {
             Step::Socket { socket, direction } => self.pump(socket, direction),
             Step::Log { node, life } if life == current => self.step_log(node),
             Step::Flush { node, life } if life == current => self.step_flush(node),
-            Step::Fetch { node, life, id, reads } if life == current => self.end_fetch(node, id, &reads),
+            Step::Fetch { node, life, id } if life == current => {
+                self.feed_node(node, |core| core.store_mut().inner.end_fetch(id))
+            }
             Step::Job { node, life, job } if life == current => {
                 self.machine(node).processor.charge(processor::JOB_NS);
                 self.feed_node(node, |core| core.handle_job_done(job.run()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
-use tessellate_wire::{GroupId, NodeId, RelayId};
+use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
 
 use crate::snapshots::{await_trim, write};
 use crate::{await_key, team};
@@ -83,6 +83,25 @@ fn the_first_edit_of_an_idle_board_holds_up_no_main_thread() {
         world.run_for(Duration::from_secs(2));
         assert_eq!(blocking_reads(&mut world, group), [""; 0]);
     }
+}
+
+#[test]
+fn a_relay_that_catches_up_holds_up_no_peers_main_thread_with_records() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    world.prefer_relay(ann, relay(1));
+    world.kill(bob);
+    world.kill(HOME);
+    write(&mut world, ann, group, 8);
+    world.run_for(Duration::from_secs(2));
+    world.kill(ann);
+    go_cold(&mut world, ms(5));
+    world.start(HOME);
+    world.run_for(Duration::from_secs(20));
+    let blocking = blocking_reads(&mut world, group);
+    assert!(!blocking.iter().any(|key| key.starts_with('c')), "{blocking:?}");
+    let logs = |world: &mut World, node| world.store(node).logs(&Topic::of_group(group));
+    assert_eq!(logs(&mut world, HOME), logs(&mut world, NodeId { relay: relay(1), number: 0 }));
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub struct Options {
     /// A smaller tail is flushed at this age.
     pub tail_age: Duration,
     pub cache_bytes: u64,
-    /// The size of the index's files, and so of its levels. A store keeps what it was made with.
+    /// The size of the index's files, and so of its levels, until there are thousands of them.
     pub index_file_bytes: u64,
     pub max_unsynced_bytes: usize,
     /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.

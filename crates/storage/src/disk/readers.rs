@@ -6,14 +6,15 @@ use std::thread::Scope;
 
 use super::threads::Shared;
 use crate::engine::backend::Outcome;
-use crate::engine::read::View;
-use crate::engine::tail::Tail;
+use crate::engine::fetched::{self, Finding};
 use crate::{FetchId, Read};
 
 /// Enough for 2,000 openings a second, if each waits a dozen times for a disk that takes 2 ms.
 const MOST_THREADS: usize = 64;
 /// A fetch is shared among threads in parts of so many reads. Smaller ones would end sooner, and wake more threads.
 const PART_READS: usize = 8;
+
+type Found = (FetchId, Vec<Finding>);
 
 #[derive(Default)]
 pub struct Readers {
@@ -27,7 +28,7 @@ pub struct Readers {
 struct State {
     /// The urgent ones, and the others.
     parts: [VecDeque<Part>; 2],
-    ended: VecDeque<FetchId>,
+    ended: VecDeque<Found>,
     /// Besides the first.
     threads: usize,
     idle: usize,
@@ -39,12 +40,12 @@ struct State {
 struct Part {
     reads: Vec<Read>,
     /// Whoever holds the last ends the fetch.
-    fetch: Arc<FetchId>,
+    fetch: Arc<Mutex<Found>>,
 }
 
 impl Readers {
     pub fn push(&self, id: FetchId, mut reads: Vec<Read>, is_urgent: bool) {
-        let (fetch, mut state) = (Arc::new(id), self.state());
+        let (fetch, mut state) = (Arc::new(Mutex::new((id, Vec::new()))), self.state());
         let parts = &mut state.parts[usize::from(!is_urgent)];
         while reads.len() > PART_READS {
             parts.push_back(Part { reads: reads.split_off(reads.len() - PART_READS), fetch: fetch.clone() });
@@ -53,7 +54,7 @@ impl Readers {
         self.wake_one(state);
     }
 
-    pub fn poll_ended(&self) -> Option<FetchId> {
+    pub fn poll_ended(&self) -> Option<Found> {
         self.state().ended.pop_front()
     }
 
@@ -88,9 +89,9 @@ impl Readers {
         }
     }
 
-    fn end(&self, id: FetchId) {
+    fn end(&self, found: Found) {
         let mut state = self.state();
-        state.ended.push_back(id);
+        state.ended.push_back(found);
         if let Some(wake) = self.wake.get().filter(|_| state.ended.len() == 1) {
             drop(state);
             wake();
@@ -109,16 +110,21 @@ pub fn run(shared: &Shared) -> Outcome<()> {
 }
 
 fn read<'a>(shared: &'a Shared, scope: &'a Scope<'a, '_>) {
-    let view = View { table: &shared.table, sealed: None, active: &Tail::default() };
     while let Some((Part { reads, fetch }, needs_another)) = shared.readers.next_part() {
         if needs_another {
             // If the system has no more threads to give, these will do.
             let thread = std::thread::Builder::new().name("store-read".into());
             _ = thread.spawn_scoped(scope, || read(shared, scope));
         }
+        let mut findings = Vec::new();
         shared.report("store-read", |shared| {
-            reads.iter().try_for_each(|read| shared.waits.watch(|| view.warm(read)).0)
+            reads.iter().try_for_each(|read| {
+                shared.waits.watch(|| fetched::fetch(&shared.table, read, &mut findings)).0
+            })
         });
-        Arc::into_inner(fetch).into_iter().for_each(|id| shared.readers.end(id));
+        fetch.lock().expect("nothing panics under this lock").1.append(&mut findings);
+        if let Some(found) = Arc::into_inner(fetch) {
+            shared.readers.end(found.into_inner().expect("nothing panics under this lock"));
+        }
     }
 }

@@ -17,7 +17,7 @@ use super::gauge::{WriteGauge, WriteLoad};
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
 use super::read_ahead::ReadAhead;
-use crate::engine::backend::{Outcome, Sink, Table};
+use crate::engine::backend::{Outcome, ReadTable, Sink, Table};
 use crate::engine::layout::CHUNK;
 
 /// Smaller chunks stay in the index, where compaction brings a quiet topic's together.
@@ -215,7 +215,7 @@ impl DiskTable {
     }
 }
 
-impl Table for DiskTable {
+impl ReadTable for DiskTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         let reader = self.reader();
         (reader.version.get)(key)?.map(|stored| self.resolve(&stored)).transpose()
@@ -236,7 +236,9 @@ impl Table for DiskTable {
         });
         ReadAhead::new(entries, &self.heap_dir, bytes)
     }
+}
 
+impl Table for DiskTable {
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>> {
         (self.reader().version.range)(keys).map(|entry| {
             let (key, stored) = entry?;

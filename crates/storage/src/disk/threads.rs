@@ -18,6 +18,7 @@ use super::upkeep::Flushed;
 use super::waits::Waits;
 use super::{DAMAGE_NOTE, DiskStore, Event, Options, SUSPECT_NOTE, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
+use crate::engine::fetched::Finding;
 use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
 use crate::engine::tail::Tail;
@@ -160,7 +161,7 @@ impl Backend for Threads {
         self.shared.readers.push(id, reads, is_urgent);
     }
 
-    fn poll_fetched(&mut self) -> Option<FetchId> {
+    fn poll_fetched(&mut self) -> Option<(FetchId, Vec<Finding>)> {
         self.shared.readers.poll_ended()
     }
 

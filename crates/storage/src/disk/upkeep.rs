@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use super::threads::Shared;
-use crate::engine::backend::{Outcome, Table};
+use crate::engine::backend::{Outcome, ReadTable};
 
 const SCRUB_STEP: Duration = Duration::from_millis(50);
 const IDLE_STEP: Duration = Duration::from_secs(1);
@@ -77,7 +77,7 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
 }
 
 /// Reads about `budget` bytes, which checks their checksums. Returns where to go on, or nothing at the end.
-fn scrub(table: &impl Table, from: Vec<u8>, budget: usize) -> Outcome<Vec<u8>> {
+fn scrub(table: &impl ReadTable, from: Vec<u8>, budget: usize) -> Outcome<Vec<u8>> {
     let mut bytes = 0;
     for entry in table.range(from..vec![u8::MAX]) {
         let (key, value) = entry?;

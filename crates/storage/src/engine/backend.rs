@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::fetched::Finding;
 use super::tail::Tail;
 use crate::{FetchId, Read, Ticket, Values};
 
@@ -34,7 +35,7 @@ pub trait LogFiles {
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> Outcome<()>;
 
 /// A sorted, checksummed map on disk.
-pub trait Table {
+pub trait ReadTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>>;
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>>;
     /// The same, for a reader that will take about this much. A disk can then fetch many values at once.
@@ -45,6 +46,9 @@ pub trait Table {
     ) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
         self.range(keys)
     }
+}
+
+pub trait Table: ReadTable {
     /// Keys with the lengths of their values, which are not read.
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>>;
     /// Applies all that `fill` writes or none of it, durably. `fill` still reads the old contents.
@@ -60,7 +64,7 @@ pub enum Work {
 
 /// Does the engine's slow work elsewhere.
 pub trait Backend {
-    type Table: Table;
+    type Table: ReadTable;
 
     fn table(&self) -> &Self::Table;
     /// Makes a read of the core's own.
@@ -70,7 +74,7 @@ pub trait Backend {
     fn is_cold(&self, values: Values) -> bool;
     /// There is at least one read.
     fn fetch(&mut self, id: FetchId, reads: Vec<Read>, is_urgent: bool);
-    fn poll_fetched(&mut self) -> Option<FetchId>;
+    fn poll_fetched(&mut self) -> Option<(FetchId, Vec<Finding>)>;
     fn submit(&mut self, work: Work);
     /// Whether the tail that was sealed last is in the table.
     fn is_flushed(&self) -> bool;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, LogId};
 use tessellate_wire::{Topic, codec};
 
-use super::backend::{Failure, Outcome, Table};
+use super::backend::{Failure, Outcome, ReadTable};
 use crate::LogSpan;
 
 pub const CHUNK: u8 = b'c';
@@ -40,7 +40,7 @@ pub struct Chunk<'a> {
 }
 
 impl Checkpoint {
-    pub fn load(table: &impl Table) -> Outcome<Checkpoint> {
+    pub fn load(table: &impl ReadTable) -> Outcome<Checkpoint> {
         let bytes = table.get(CHECKPOINT)?.ok_or(Failure::Damaged("the table has no checkpoint".into()))?;
         Ok(codec::decode(&bytes)?)
     }
@@ -81,7 +81,7 @@ pub fn chunks_after(topic: &Topic, log: LogId, position: u64) -> Range<Vec<u8>> 
     just_after(position)..just_after(u64::MAX)
 }
 
-pub fn load_spans(table: &impl Table, topic: &Topic) -> Outcome<Vec<LogSpan>> {
+pub fn load_spans(table: &impl ReadTable, topic: &Topic) -> Outcome<Vec<LogSpan>> {
     let spans = table.get(&key(SPANS, &topic.key()))?;
     Ok(spans.map_or(Ok(Vec::new()), |spans| codec::decode(&spans))?)
 }

@@ -4,10 +4,11 @@
 //! or old is sealed and flushed into the table while a new one fills. At most one is sealed at a time.
 
 pub mod backend;
+pub mod fetched;
 pub mod flush;
 pub mod layout;
 mod log_ends;
-pub mod read;
+mod read;
 pub mod tail;
 mod topic_tail;
 pub mod wal;
@@ -21,6 +22,7 @@ use tessellate_wire::log::{Head, LogId, Run};
 
 pub use self::backend::Failure;
 use self::backend::{Backend, Outcome, Work};
+use self::fetched::{Fetched, WithFetched};
 use self::read::View;
 use self::tail::{Change, Tail};
 use crate::{FetchId, LogSpan, Read, Store, Ticket, Values};
@@ -32,12 +34,20 @@ pub struct Engine<B> {
     sealed: Option<Arc<Tail>>,
     ticket: Ticket,
     pub(crate) last_fetch: FetchId,
+    fetched: Fetched,
 }
 
 impl<B: Backend> Engine<B> {
     /// The backend must already be flushing `sealed`.
     pub(crate) fn new(backend: B, sealed: Option<Arc<Tail>>, active: Tail) -> Engine<B> {
-        Engine { backend, active, sealed, ticket: Ticket::default(), last_fetch: FetchId::default() }
+        Engine {
+            backend,
+            active,
+            sealed,
+            ticket: Ticket::default(),
+            last_fetch: FetchId::default(),
+            fetched: Fetched::default(),
+        }
     }
 
     /// Roughly what the table has yet to take of what has been written.
@@ -45,17 +55,19 @@ impl<B: Backend> Engine<B> {
         self.active.bytes() + self.sealed.as_ref().map_or(0, |sealed| sealed.bytes())
     }
 
-    fn view<R>(&self, read: impl FnOnce(View<B::Table>) -> Outcome<R>) -> R {
-        self.backend.watch(|| read(self.whole())).unwrap_or_else(|failure| self.backend.stop(failure))
+    fn view<R>(&self, read: impl FnOnce(View<WithFetched<B::Table>>) -> Outcome<R>) -> R {
+        let table = &WithFetched { table: self.backend.table(), fetched: &self.fetched };
+        self.backend.watch(|| read(self.over(table))).unwrap_or_else(|failure| self.backend.stop(failure))
     }
 
-    fn whole(&self) -> View<'_, B::Table> {
-        View { table: self.backend.table(), sealed: self.sealed.as_deref(), active: &self.active }
+    fn over<'a, T>(&'a self, table: &'a T) -> View<'a, T> {
+        View { table, sealed: self.sealed.as_deref(), active: &self.active }
     }
 
     fn seal_if_due(&mut self) {
         if let Some(flushed) = self.sealed.take_if(|_| self.backend.is_flushed()) {
             self.backend.retire(flushed);
+            self.fetched.forget(self.last_fetch);
         }
         if self.sealed.is_none() && self.active.bytes() > 0 && self.backend.is_flush_due(self.active.bytes())
         {
@@ -127,7 +139,7 @@ impl<B: Backend> Store for Engine<B> {
     }
 
     fn fetch(&mut self, mut reads: Vec<Read>, is_urgent: bool) -> Option<FetchId> {
-        reads.retain(|read| !self.whole().is_in_tails(read));
+        reads.retain(|read| !self.over(self.backend.table()).is_in_tails(read));
         (!reads.is_empty()).then(|| {
             self.last_fetch.0 += 1;
             self.backend.fetch(self.last_fetch, reads, is_urgent);
@@ -136,6 +148,8 @@ impl<B: Backend> Store for Engine<B> {
     }
 
     fn poll_fetched(&mut self) -> Option<FetchId> {
-        self.backend.poll_fetched()
+        let (id, findings) = self.backend.poll_fetched()?;
+        self.fetched.keep(id, findings);
+        Some(id)
     }
 }

@@ -10,7 +10,7 @@ use tessellate_wire::log::{Head, LogId, Records, Run, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Topic, codec};
 
-use super::backend::{Outcome, Table};
+use super::backend::{Outcome, ReadTable};
 use super::layout::{self, Chunk, ROW, SPANS};
 use super::tail::Tail;
 use super::topic_tail::TopicTail;
@@ -24,7 +24,7 @@ pub struct View<'a, T> {
 
 type Entry = (Bytes, Option<Bytes>);
 
-impl<'a, T: Table> View<'a, T> {
+impl<'a, T: ReadTable> View<'a, T> {
     pub fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         match self.tails().rev().find_map(|tail| tail.rows.get(key)) {
             Some(value) => Ok(value.clone()),
@@ -93,8 +93,8 @@ impl<'a, T: Table> View<'a, T> {
         Ok(page.into_run(log))
     }
 
-    /// Makes the read, so that it is in the caches.
-    pub fn warm(&self, read: &Read) -> Outcome<()> {
+    /// Makes the read, and drops the result.
+    pub fn rehearse(&self, read: &Read) -> Outcome<()> {
         match read {
             Read::Row(key) => self.get(key).map(drop),
             Read::Rows { keys, limit } => self.scan(&keys.start..&keys.end, *limit).map(drop),

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::SimTable;
-use crate::engine::backend::{Outcome, Sink, Table};
+use crate::engine::backend::{Outcome, ReadTable};
 
 pub struct CachedTable {
     pub table: SimTable,
@@ -36,7 +36,7 @@ impl CachedTable {
     }
 }
 
-impl Table for CachedTable {
+impl ReadTable for CachedTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         self.touch(key);
         self.table.get(key)
@@ -51,13 +51,5 @@ impl Table for CachedTable {
             self.misses.borrow_mut().push(keys.start.clone());
         }
         self.table.range(keys).inspect(|entry| entry.iter().for_each(|(key, _)| self.touch(key)))
-    }
-
-    fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>> {
-        self.table.sizes(keys)
-    }
-
-    fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
-        self.table.ingest(fill)
     }
 }

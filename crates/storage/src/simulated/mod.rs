@@ -13,10 +13,10 @@ use rand::RngExt;
 use tessellate_wire::Rng;
 
 use self::cache::CachedTable;
-use crate::engine::backend::{Backend, Failure, LogFiles, Outcome, Sink, Table, Work};
+use crate::engine::backend::{Backend, Failure, LogFiles, Outcome, ReadTable, Sink, Table, Work};
+use crate::engine::fetched::{self, Finding};
 use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
-use crate::engine::read::View;
 use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
 use crate::{Engine, FetchId, Read, Ticket, Values};
@@ -33,8 +33,10 @@ pub struct SimDisk {
 pub struct Stepped {
     wal: Wal<SimFiles>,
     table: CachedTable,
-    fetches: VecDeque<(FetchId, Vec<Read>)>,
-    fetched: VecDeque<FetchId>,
+    started: VecDeque<FetchId>,
+    /// They read at once, so that what they find is as old as it can be.
+    running: BTreeMap<FetchId, Vec<Finding>>,
+    ended: VecDeque<FetchId>,
     tail_bytes: usize,
     work: VecDeque<Work>,
     /// Written and not yet synced.
@@ -104,8 +106,9 @@ impl SimStore {
             Stepped {
                 wal,
                 table,
-                fetches: VecDeque::new(),
-                fetched: VecDeque::new(),
+                started: VecDeque::new(),
+                running: BTreeMap::new(),
+                ended: VecDeque::new(),
                 tail_bytes,
                 work,
                 written: None,
@@ -164,16 +167,12 @@ impl SimStore {
     }
 
     /// One that the core has started. Hand it back to [`SimStore::end_fetch`].
-    pub fn poll_fetch(&mut self) -> Option<(FetchId, Vec<Read>)> {
-        self.backend.fetches.pop_front()
+    pub fn poll_fetch(&mut self) -> Option<FetchId> {
+        self.backend.started.pop_front()
     }
 
-    pub fn end_fetch(&mut self, id: FetchId, reads: &[Read]) {
-        let table = &self.backend.table;
-        let (view, misses) = (View { table, sealed: None, active: &Tail::default() }, table.misses.take());
-        reads.iter().try_for_each(|read| view.warm(read)).expect("memory does not fail");
-        table.misses.replace(misses);
-        self.backend.fetched.push_back(id);
+    pub fn end_fetch(&mut self, id: FetchId) {
+        self.backend.ended.push_back(id);
     }
 
     /// Flushes the sealed tail, if one is ready.
@@ -198,11 +197,17 @@ impl Backend for Stepped {
     }
 
     fn fetch(&mut self, id: FetchId, reads: Vec<Read>, _is_urgent: bool) {
-        self.fetches.push_back((id, reads));
+        let (misses, findings) = (self.table.misses.take(), self.running.entry(id).or_default());
+        reads
+            .iter()
+            .try_for_each(|read| fetched::fetch(&self.table, read, findings))
+            .expect("memory does not fail");
+        self.table.misses.replace(misses);
+        self.started.push_back(id);
     }
 
-    fn poll_fetched(&mut self) -> Option<FetchId> {
-        self.fetched.pop_front()
+    fn poll_fetched(&mut self) -> Option<(FetchId, Vec<Finding>)> {
+        self.running.remove_entry(&self.ended.pop_front()?)
     }
 
     fn submit(&mut self, work: Work) {
@@ -243,7 +248,7 @@ impl LogFiles for SimFiles {
     }
 }
 
-impl Table for SimTable {
+impl ReadTable for SimTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         Ok(self.0.borrow().get(key).cloned())
     }
@@ -257,7 +262,9 @@ impl Table for SimTable {
             Some(Ok((Bytes::copy_from_slice(key), value.clone())))
         })
     }
+}
 
+impl Table for SimTable {
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>> {
         self.range(keys).map(|entry| entry.map(|(key, value)| (key, value.len() as u64)))
     }

@@ -10,12 +10,13 @@ use std::collections::VecDeque;
 use tessellate_storage::{FetchId, Read, Store, Values};
 use tessellate_wire::device::Request;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{Map, NodeId, Topic, encode};
 
-use super::Owner;
 use super::serving::backfill::Due;
 use super::serving::downlinks::LinkNumber;
 use super::serving::waiting_room::is_edit;
+use super::{Owner, Shared};
 use crate::epochs::Caller;
 use crate::scheduler::Class;
 
@@ -33,7 +34,7 @@ pub struct Fetching {
     running: Map<FetchId, Running>,
     lines: Map<Line, VecDeque<Waiting>>,
     /// Under way, by [`Kind`].
-    reads: [usize; 4],
+    reads: [usize; 5],
     bytes: usize,
 }
 
@@ -46,6 +47,7 @@ enum Line {
     /// A peer's. Out of order, they would each have to be signed for twice.
     Batches(NodeId),
     Forwards(NodeId, Topic),
+    Pulled(NodeId),
     Alone(FetchId),
 }
 
@@ -56,7 +58,12 @@ enum Kind {
     Request,
     Question,
     Page,
+    /// Repair and bookkeeping, which limit themselves.
+    Upkeep,
 }
+
+/// Where work waits, and for what.
+type Place = (Line, Option<FetchId>);
 
 struct Running {
     line: Line,
@@ -75,9 +82,52 @@ enum Work {
     Request(Caller, Request),
     Peer(NodeId, PeerMessage),
     Page(Due),
+    Allowances,
 }
 
 impl Fetching {
+    /// For work that waits in a queue of its own, which is told when the fetch ends.
+    pub fn start_for_repair(&mut self, shared: &mut Shared<impl Store>, reads: Vec<Read>) -> Option<FetchId> {
+        self.start(shared, None, Kind::Upkeep, reads)?.1
+    }
+
+    /// Returns where the work has to wait, if it has, and for what.
+    fn start(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        line: Option<Line>,
+        kind: Kind,
+        reads: Vec<Read>,
+    ) -> Option<Place> {
+        let count = reads.len() * if kind == Kind::Page { PAGE_READS } else { 1 };
+        let has_room = self.bytes < MAX_BYTES && self.reads[kind as usize] < MAX_BYTES / READ_BYTES;
+        let fetch = (has_room && count > 0).then(|| shared.store.fetch(reads, kind == Kind::Live));
+        let Some(fetch) = fetch.flatten() else {
+            return line.filter(|line| self.is_held_up(*line)).map(|line| (line, None));
+        };
+        let line = line.unwrap_or(Line::Alone(fetch));
+        self.running.insert(fetch, Running { line, kind, reads: count });
+        self.count_reads(shared, kind, |earlier| earlier + count);
+        Some((line, Some(fetch)))
+    }
+
+    fn count_reads(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        kind: Kind,
+        change: impl FnOnce(usize) -> usize,
+    ) {
+        let count = &mut self.reads[kind as usize];
+        *count = change(*count);
+        let classes: &[Class] = match kind {
+            Kind::Live | Kind::Upkeep => &[],
+            Kind::Request => &[Class::Readers, Class::NewReaders],
+            Kind::Question => &[Class::Witnesses],
+            Kind::Page => &[Class::Backfill],
+        };
+        classes.iter().for_each(|class| shared.cx.scheduler.set_held(*class, *count >= MAX_READS));
+    }
+
     fn is_ready(&self, waiting: &Waiting) -> bool {
         waiting.fetch.is_none_or(|fetch| !self.running.contains_key(&fetch))
     }
@@ -111,8 +161,13 @@ impl<S: Store> Owner<S> {
             true => (Line::Edits(caller.session), Kind::Live),
             false => (Line::Requests(caller.session), Kind::Request),
         };
-        let reads = self.shared.reads_for_request(caller, &request);
-        let Some(place) = self.fetch(Some(line), kind, reads) else { return Some(request) };
+        let mut reads = self.shared.reads_for_request(caller, &request);
+        if kind == Kind::Live && self.shared.store.is_cold(Values::Small) {
+            reads.extend(self.shared.reads_of_rows(self.allowances.rows_to_charge(&self.shared, caller)));
+        }
+        let Some(place) = self.fetching.start(&mut self.shared, Some(line), kind, reads) else {
+            return Some(request);
+        };
         self.set_aside(place, encode(&request).len(), Work::Request(caller, request));
         None
     }
@@ -127,19 +182,34 @@ impl<S: Store> Owner<S> {
                 (None, Some(forward)) => (Some(Line::Forwards(from, forward.topic)), Kind::Live),
                 _ => (Some(Line::Batches(from)), Kind::Live),
             },
+            PeerMessage::Repair(RepairMessage::Pulled { .. }) => (Some(Line::Pulled(from)), Kind::Upkeep),
+            PeerMessage::Repair(_) => (None, Kind::Upkeep),
+            PeerMessage::LastSent { .. } => (None, Kind::Live),
             _ => (None, Kind::Question),
         };
         let reads = self.shared.reads_for_message(&message);
-        let Some(place) = self.fetch(line, kind, reads) else { return Some(message) };
+        let Some(place) = self.fetching.start(&mut self.shared, line, kind, reads) else {
+            return Some(message);
+        };
         self.set_aside(place, encode(&message).len(), Work::Peer(from, message));
         None
     }
 
     pub(super) fn unless_cold_page(&mut self, due: Due) -> Option<Due> {
         let reads = self.shared.reads_for_page(&due);
-        let Some(place) = self.fetch(None, Kind::Page, reads) else { return Some(due) };
+        let Some(place) = self.fetching.start(&mut self.shared, None, Kind::Page, reads) else {
+            return Some(due);
+        };
         self.set_aside(place, size_of_val(&due.fetch.cursor[..]), Work::Page(due));
         None
+    }
+
+    pub(super) fn settle_allowances(&mut self) {
+        let reads = self.shared.reads_of_rows(self.allowances.rows_to_settle());
+        match self.fetching.start(&mut self.shared, None, Kind::Upkeep, reads) {
+            Some(place) => self.set_aside(place, 0, Work::Allowances),
+            None => self.allowances.settle(&mut self.shared),
+        }
     }
 
     /// Call it in every turn.
@@ -148,8 +218,9 @@ impl<S: Store> Owner<S> {
             && let Some(fetch) = self.shared.store.poll_fetched()
         {
             let Running { line, kind, reads } = self.fetching.running.remove(&fetch).expect("it ends once");
-            self.count_reads(kind, |count| count - reads);
+            self.fetching.count_reads(&mut self.shared, kind, |count| count - reads);
             self.resume(line, Fetching::is_ready);
+            self.peer_reads.handle_fetched(fetch);
         }
         assert!(
             self.fetching.lines.is_empty() || !self.fetching.running.is_empty(),
@@ -172,21 +243,6 @@ impl<S: Store> Owner<S> {
     #[inline]
     fn has_nothing_to_fetch(&self) -> bool {
         self.fetching.lines.is_empty() && !self.shared.store.is_cold(Values::Large)
-    }
-
-    /// Returns where the work has to wait, if it has, and for what.
-    fn fetch(&mut self, line: Option<Line>, kind: Kind, reads: Vec<Read>) -> Option<Place> {
-        let count = reads.len() * if kind == Kind::Page { PAGE_READS } else { 1 };
-        let has_room =
-            self.fetching.bytes < MAX_BYTES && self.fetching.reads[kind as usize] < MAX_BYTES / READ_BYTES;
-        let fetch = (has_room && count > 0).then(|| self.shared.store.fetch(reads, kind == Kind::Live));
-        let Some(fetch) = fetch.flatten() else {
-            return line.filter(|line| self.fetching.is_held_up(*line)).map(|line| (line, None));
-        };
-        let line = line.unwrap_or(Line::Alone(fetch));
-        self.fetching.running.insert(fetch, Running { line, kind, reads: count });
-        self.count_reads(kind, |earlier| earlier + count);
-        Some((line, Some(fetch)))
     }
 
     fn set_aside(&mut self, (line, fetch): Place, bytes: usize, work: Work) {
@@ -215,6 +271,7 @@ impl<S: Store> Owner<S> {
                         self.handle_fetched_message(from, true, message);
                     }
                 }
+                Work::Allowances => self.allowances.settle(&mut self.shared),
                 Work::Page(due) => self.backfill.put_back(due),
             }
         }
@@ -222,18 +279,4 @@ impl<S: Store> Owner<S> {
             self.resume(Line::Requests(session), is_due);
         }
     }
-
-    fn count_reads(&mut self, kind: Kind, change: impl FnOnce(usize) -> usize) {
-        let count = &mut self.fetching.reads[kind as usize];
-        *count = change(*count);
-        let classes: &[Class] = match kind {
-            Kind::Live => &[],
-            Kind::Request => &[Class::Readers, Class::NewReaders],
-            Kind::Question => &[Class::Witnesses],
-            Kind::Page => &[Class::Backfill],
-        };
-        classes.iter().for_each(|class| self.shared.cx.scheduler.set_held(*class, *count >= MAX_READS));
-    }
 }
-
-type Place = (Line, Option<FetchId>);

@@ -8,19 +8,23 @@ use tessellate_wire::device::Request;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, LogId, Run};
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{DeviceId, GroupId, Topic, TopicKey, encode};
 
 use crate::epochs::Caller;
 use crate::owner::Shared;
 use crate::owner::bucket::ReadLogs;
+use crate::owner::repair::peer_reads::PULL_BYTES;
 use crate::owner::retention::usage::oversized_edits_key;
-use crate::owner::serving::backfill::Due;
+use crate::owner::serving::backfill::{Due, read_page};
+use crate::owner::serving::last_sent;
 use crate::rows::Table;
 
 /// Of a list that a request names. A longer one is refused.
 const MAX_TOPICS: usize = 1024;
 /// Of what anyone may have grown, so that asking again and again keeps no thread busy.
 const MAX_ROWS: usize = 32;
+const LEAST_SHARE_BYTES: usize = 4 << 10;
 const DIRECTORY_BYTES: usize = 64 << 10;
 
 struct Guess<'a, S> {
@@ -65,9 +69,56 @@ impl<S: Store> Shared<S> {
                 groups.iter().take(MAX_TOPICS).for_each(|known| guess.news(Topic::Group(known.group)))
             }
             PeerMessage::AskListing(question) => guess.directory(Topic::Keys(question.user)),
+            // It must not come after an epoch that removes the device, so it does not wait while one is being made.
+            PeerMessage::LastSent { board, device, .. } if !self.epochs.is_busy(board.group) => {
+                let topic = Topic::Board(*board);
+                guess.topic(topic);
+                guess.seat(topic, *device);
+                guess.snapshots(topic);
+                guess.row(Table::LastSent, &last_sent::id(*board, *device));
+            }
+            PeerMessage::Repair(RepairMessage::Changes(changes)) => {
+                changes.holdings.iter().for_each(|holding| guess.topic(holding.topic))
+            }
+            PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
+                pages.iter().take(MAX_TOPICS).for_each(|page| guess.append(page.holding.topic))
+            }
             _ => {}
         }
         guess.reads
+    }
+
+    /// The asker names about as many topics as fill its answer.
+    pub(in crate::owner) fn reads_for_pull(&self, cursors: &[(Topic, Heads)]) -> Vec<Read> {
+        let mut guess = Guess { shared: self, reads: Vec::new() };
+        let max_bytes =
+            (2 * PULL_BYTES / cursors.len().max(1)).clamp(LEAST_SHARE_BYTES, PULL_BYTES + LEAST_SHARE_BYTES);
+        for (topic, cursor) in cursors.iter().take(MAX_TOPICS).filter(|_| self.store.is_cold(Values::Large)) {
+            guess.topic(*topic);
+            if let Topic::Board(board) = topic {
+                [Table::Snapshots, Table::Proposed]
+                    .into_iter()
+                    .for_each(|it| guess.row(it, &board.to_bytes()));
+            }
+            let Some(state) = self.logs.get(topic) else {
+                guess.reads.push(Read::Records { topic: *topic, cursor: cursor.clone(), max_bytes });
+                continue;
+            };
+            let rehearsal = Rehearsal::default();
+            read_page(&rehearsal, topic, &state.logs, cursor, max_bytes);
+            guess.reads.extend(rehearsal.0.into_inner());
+        }
+        guess.reads
+    }
+
+    pub(in crate::owner) fn reads_for_listing(&self, topics: &[Topic]) -> Vec<Read> {
+        let mut guess = Guess { shared: self, reads: Vec::new() };
+        topics.iter().for_each(|topic| guess.topic(*topic));
+        guess.reads
+    }
+
+    pub(super) fn reads_of_rows(&self, keys: impl Iterator<Item = Vec<u8>>) -> Vec<Read> {
+        keys.take_while(|_| self.store.is_cold(Values::Small)).map(Read::Row).collect()
     }
 
     pub(super) fn reads_for_page(&self, due: &Due) -> Vec<Read> {
@@ -111,8 +162,14 @@ impl<S: Store> Guess<'_, S> {
         if let Topic::Intents(group) = topic {
             self.epochs(group);
         }
-        // One that has taken a record since it was loaded reads little, and that has just been written.
-        if !self.is_cold() || self.shared.logs.get(&topic).is_some_and(|state| state.noted_era > 0) {
+        if !self.is_cold() {
+            return;
+        }
+        // One that has taken a record since it was loaded reads little more.
+        if let Some(state) = self.shared.logs.get(&topic).filter(|state| state.noted_era > 0) {
+            if matches!(topic, Topic::Board(_)) && state.listed_until <= self.shared.cx.now() {
+                self.row(Table::Boards, &topic.key());
+            }
             return;
         }
         self.topic(topic);

@@ -56,9 +56,17 @@ pub struct Listing {
     told: Told,
     /// Topics that `changes.next` is already past.
     todo: Vec<Topic>,
+    is_todo_fetched: bool,
     bytes: usize,
     cost: usize,
     began: Time,
+}
+
+impl Listing {
+    /// The topics that it is about to look at, the first time that it is asked for them.
+    pub fn take_unfetched(&mut self) -> &[Topic] {
+        if std::mem::replace(&mut self.is_todo_fetched, true) { &[] } else { &self.todo }
+    }
 }
 
 /// A busy topic is in every era, but a peer that was long away needs to hear of it only once.
@@ -172,6 +180,7 @@ impl Feed {
             unfollowed,
             told,
             todo: Vec::new(),
+            is_todo_fetched: false,
             bytes: 0,
             cost: 0,
             began: now,
@@ -230,6 +239,7 @@ impl Feed {
             unfollowed,
             told,
             todo,
+            is_todo_fetched,
             bytes,
             cost: so_far,
             began,
@@ -238,6 +248,7 @@ impl Feed {
         // Another question may have let the feed forget rows meanwhile. The next one then lists every topic.
         let is_pruned = next.listing_from.is_none() && next.sequence < self.rows.first;
         let is_late = *so_far > 0 && shared.cx.now() - *began >= PAGE_TIME;
+        *is_todo_fetched &= !todo.is_empty();
         let cost = if let Some(topic) = todo.pop() {
             let holding = shared.peek(&topic, |state, _| state.holding(topic));
             *bytes += TopicKey::USUAL_BYTES + size_of_val(&holding.heads[..]);

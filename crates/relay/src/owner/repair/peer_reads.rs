@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessellate_storage::{LogSpan, Store};
+use tessellate_storage::{FetchId, LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::log::{Head, Heads, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
@@ -14,6 +14,7 @@ use super::notes;
 use super::pull_window::MOST_PAGES;
 use crate::owner::Shared;
 use crate::owner::bucket::{READER_WAITS, ReadLogs, Reader};
+use crate::owner::fetching::Fetching;
 use crate::owner::serving::backfill::{Page, read_page};
 use crate::owner::topics::hash_at;
 use crate::scheduler::{Class, LOOKUP_BYTES};
@@ -27,6 +28,8 @@ const MAX_OFFERS_PER_LOG: usize = 64;
 pub struct PeerReads {
     /// Urgent pulls, other pulls, listings and notes.
     queues: [VecDeque<(NodeId, Read)>; 4],
+    /// What the first of each waits for.
+    fetches: [Option<FetchId>; 4],
     /// Pulls that have nothing to answer with until the bucket supplies it.
     cold: Vec<(NodeId, Pull)>,
     budget: Budget,
@@ -51,13 +54,21 @@ struct Pull {
     /// Left out, since their records have yet to come from the bucket.
     cold: Vec<(Topic, Heads)>,
     waits_until: Option<Time>,
+    is_fetched: bool,
     pages: Vec<TopicPage>,
     bytes: usize,
 }
 
 impl PeerReads {
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        self.queues.iter().any(|queue| !queue.is_empty()).then(|| now + self.budget.wait(now, BURST))
+        let mut queues = self.queues.iter().zip(self.fetches);
+        queues
+            .any(|(queue, fetch)| !queue.is_empty() && fetch.is_none())
+            .then(|| now + self.budget.wait(now, BURST))
+    }
+
+    pub fn handle_fetched(&mut self, ended: FetchId) {
+        self.fetches.iter_mut().for_each(|fetch| _ = fetch.take_if(|fetch| *fetch == ended));
     }
 
     pub fn queue_pull(
@@ -119,7 +130,7 @@ impl PeerReads {
     }
 
     /// The queues take turns, so that none can starve another.
-    pub fn serve(&mut self, shared: &mut Shared<impl Store>, feed: &mut Feed) {
+    pub fn serve(&mut self, shared: &mut Shared<impl Store>, feed: &mut Feed, fetching: &mut Fetching) {
         let now = shared.cx.now();
         while shared.cx.scheduler.has_credit(Class::Answering)
             && !shared.heavy_reads.are_spent()
@@ -127,7 +138,13 @@ impl PeerReads {
         {
             let mut spent = 0;
             for queue in 0..self.queues.len() {
-                let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
+                if let (fetch @ None, Some((_, first))) =
+                    (&mut self.fetches[queue], self.queues[queue].front_mut())
+                {
+                    *fetch = first.fetch(shared, fetching);
+                }
+                let is_at_hand = self.fetches[queue].is_none();
+                let Some((peer, read)) = self.queues[queue].pop_front_if(|_| is_at_hand) else { continue };
                 let rest = match read {
                     Read::Pull(mut pull) if self.must_wait(peer, &pull, now) => {
                         pull.waits_until.get_or_insert(now + READER_WAITS);
@@ -158,6 +175,20 @@ impl PeerReads {
             shared.cx.scheduler.charge(Class::Answering, spent);
             self.budget.spend(now, spent as u64, shared.cx.limits.repair_bytes_per_s);
         }
+    }
+}
+
+impl Read {
+    fn fetch(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) -> Option<FetchId> {
+        let reads = match self {
+            Read::Pull(pull) if !pull.is_fetched => {
+                pull.is_fetched = true;
+                shared.reads_for_pull(pull.cursors.as_slice())
+            }
+            Read::Listing(listing) => shared.reads_for_listing(listing.take_unfetched()),
+            _ => return None,
+        };
+        fetching.start_for_repair(shared, reads)
     }
 }
 

@@ -110,6 +110,23 @@ impl Allowances {
         Ok(())
     }
 
+    /// The keys that [`Allowances::charge_records`] reads for an edit.
+    pub fn rows_to_charge(
+        &self,
+        shared: &Shared<impl Store>,
+        caller: Caller,
+    ) -> impl Iterator<Item = Vec<u8>> {
+        Some(Payer::of(shared, caller))
+            .filter(|user| !self.0.contains_key(user))
+            .into_iter()
+            .flat_map(Payer::rows)
+    }
+
+    pub fn rows_to_settle(&self) -> impl Iterator<Item = Vec<u8>> {
+        let due = self.0.iter().filter(|(_, writing)| writing.uncounted_bytes >= NEGLIGIBLE_BYTES);
+        due.flat_map(|(user, _)| user.rows())
+    }
+
     pub fn settle(&mut self, shared: &mut Shared<impl Store>) {
         date_debts(shared);
         for (user, writing) in std::mem::take(&mut self.0) {
@@ -325,6 +342,11 @@ fn calendar_time(unix_s: u64) -> Time {
 }
 
 impl Payer {
+    fn rows(self) -> [Vec<u8>; 2] {
+        let key = Account::Bytes.key(self);
+        [Table::Allowances.key(&key), Table::Allowances.key(&limit_key(&key))]
+    }
+
     fn of(shared: &Shared<impl Store>, caller: Caller) -> Payer {
         let gateway = shared.audiences.links.gateway_of(caller.session);
         Payer {

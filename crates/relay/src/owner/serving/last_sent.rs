@@ -206,6 +206,6 @@ impl<S: Store> Shared<S> {
     }
 }
 
-fn id(board: BoardId, device: DeviceId) -> Vec<u8> {
+pub fn id(board: BoardId, device: DeviceId) -> Vec<u8> {
     [&Topic::Board(board).key()[..], &device.0].concat()
 }
