@@ -37,7 +37,9 @@ What the libraries' source showed:
 - **Flushes can still outrun compaction.** The brake is a second for each flush. [The same flushes](../a-large-store/keeps_up.rs), 0.1 s apart on a very busy machine, left at most 37 runs by flush 800 and 50 by flush 1,000. A further 100 flushes, 1.2 s apart, saw 59. Compaction wrote 11 bytes for each byte of index. `TessellateCompactionIsBehind` watches this.
 - **Choosing a step takes quadratic time.** We first blamed those runs on slow syncs. Once the flushes stopped, level 0 emptied, but each further step took 3 to 4 s of processor time, with 1,860 files in the level that it drained. perf showed comparisons of keys: `pick_minimal_compaction` tries every window of the level for one that can move without a merge, under a lock that ingestion needs. Arrears therefore slow their own repayment.
   That store stood for 43 GB. Without arrears such a level has 800 files, which we estimate at 0.7 s a step, and from an index of about 140 GB it grows towards 8,000.
-  Two cures are untried. The search could be linear, in lsm-tree. Or `step` could give the strategy files of a 5,120th of the index once that is over 16 MiB, which keeps that level at 800 files.
+  Now `step` gives the strategy files of a 5,120th of the index once that is over 16 MiB, which is from 80 GiB on. By the strategy's source, that keeps the tree at four levels and that one at 800 files.
+  The first level grows too, to 1.6 GB for an index of 1 TB, and is rewritten at every eighth flush. **We have not run it at that size.** A model with tiny files needs thousands of steps of 0.7 s to get there.
+  A linear search would be better. It has to be in lsm-tree, since the types that a strategy of our own would need are not exported.
 - **A rewrite of the whole index is one step.** It follows the death of half the table. Meanwhile nothing else is merged, and a stop waits for it. At a flush each 10 s, 200 runs allow it 33 minutes.
 - **A store that 0.7 left at 200 runs** works off its fullest level before its first flush. At full size we expect minutes, and the node may refuse records meanwhile.
 - **Some scans still have no near end.** The comparison with a bucket looks for the next shard that has topics, a one-time upgrade reads all topics, and `Table::scan_from` runs to the end of its table.

@@ -104,6 +104,18 @@ fn a_relay_that_catches_up_holds_up_no_peers_main_thread_with_records() {
     assert_eq!(logs(&mut world, HOME), logs(&mut world, NodeId { relay: relay(1), number: 0 }));
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "a main thread waited")]
+fn a_change_of_an_idle_group_holds_up_no_main_thread() {
+    let mut world = World::new(8);
+    let ([ann, bob], group) = team(&mut world);
+    go_cold(&mut world, ms(5));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    let blocking = blocking_reads(&mut world, group);
+    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
+}
+
 #[test]
 fn a_busy_board_does_not_wait_for_a_cold_one() {
     let mut world = World::new(3);
