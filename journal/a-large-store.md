@@ -1,7 +1,7 @@
 # A store far larger than memory
 
 The owner reads its store on the main thread. With an empty page cache, a model tester saw live edits go from 10 to 52 ms at p99, beside 2,250 openings a second. An opening took 4 to 31 waits for the disk.
-This entry has one change that is built, a count of what an edit costs the disk, and designs for the rest. **The designs are not built.** [Another entry](bugs/compaction-falls-behind.md) covers compaction. The programs are in `a-large-store/`.
+This entry has one change that is built, a count of what an edit costs the disk, and designs for the rest. **Only the first design is built,** with the changes that [its own entry](fetching-cold-data.md) explains. [Another entry](bugs/compaction-falls-behind.md) covers compaction. The programs are in `a-large-store/`.
 
 ## Built: a page's chunks are fetched at once
 
