@@ -14,7 +14,7 @@ pub enum Code {
     NotAllowed,
     /// The user is in the group already.
     AlreadyMember,
-    /// There is no such user, member, device, link, edit or attachment.
+    /// There is no such user, member, device, link, board, edit or attachment.
     NotFound,
     /// The group would be left without an admin.
     LastAdmin,
@@ -36,6 +36,8 @@ pub enum Code {
     TurnedDown,
     /// The group has been deleted.
     Deleted,
+    /// The board has been purged.
+    Purged,
     /// Relays have certified two histories of the group.
     Forked,
     /// Something is past a fixed limit.
@@ -66,7 +68,7 @@ pub enum Code {
     HasDevice,
     /// The store holds no device.
     NoDevice,
-    /// The storage key is missing or wrong.
+    /// The storage key is missing or wrong, or the secret does not open the vault.
     WrongKey,
     /// The device belongs to another federation.
     OtherFederation,
@@ -136,6 +138,7 @@ impl From<&Refusal> for Code {
             Refusal::Embargoed { .. } => Code::AwaitsMember,
             Refusal::UserBlocked => Code::Blocked,
             Refusal::Gone => Code::NotFound,
+            Refusal::Purged { .. } => Code::Purged,
         }
     }
 }

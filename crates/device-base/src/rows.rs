@@ -16,6 +16,8 @@ use crate::{Batch, Pair, Store, StoreError, census};
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub enum Table {
+    /// By group and number: its purged boards. By board and 0: marks one of which the device still has a copy.
+    Purged = b'?',
     Account = b'A',
     /// By hash: this device's revocations that are not confirmed yet.
     Awaited = b'B',
@@ -139,7 +141,7 @@ pub enum Table {
 
 impl Table {
     /// The byte of every table is among these.
-    pub const BYTES: std::ops::RangeInclusive<u8> = b'@'..=b'~';
+    pub const BYTES: std::ops::RangeInclusive<u8> = b'?'..=b'~';
 
     /// What relays can supply again, or the device can do without.
     const REPLACEABLE: [Table; 25] = [

@@ -59,6 +59,7 @@ pub struct Context<S> {
     /// For each space, the ids of the wishes that wait for its further boards' renewals.
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) embargoes: crate::device::Embargoes,
+    pub(crate) purged: crate::purged::Purged,
     pub(crate) differing_folds: u64,
     pub(crate) wrong_snapshots: u64,
     pub(crate) stream: StreamId,
@@ -339,6 +340,10 @@ impl<S: Store> Host for Context<S> {
         crate::board::latest_renewals(&self.rows, group)
     }
 
+    fn note_purged(&mut self, group: GroupId, boards: &[BoardKey]) {
+        self.purged.note(&mut self.rows, group, boards);
+    }
+
     fn follow(&mut self, topic: Topic) {
         self.errands.push_back(Errand::Follow(topic));
     }
@@ -370,7 +375,7 @@ pub(crate) enum Standing {
     Creator,
     Writer,
     Reader,
-    /// Removed, or the group was deleted.
+    /// Removed, or the group was deleted, or the board purged.
     Out,
     /// Not joined yet, or stopped by a fork.
     Unknown,
@@ -385,6 +390,10 @@ impl<S: Store> Core<S> {
             Some((Status::Removed | Status::Deleted, _)) => Standing::Out,
             _ => Standing::Unknown,
         }
+    }
+
+    pub fn standing_on(&self, board: BoardId) -> Standing {
+        if self.context.purged.contains(board) { Standing::Out } else { self.standing(board.group) }
     }
 
     /// The newest epoch that this device has entered, while it is a member.

@@ -8,6 +8,12 @@ pub enum Error {
     NotMember,
     #[error("this device may read the board but not write to it")]
     ReadOnly,
+    #[error("only an admin may purge a board")]
+    NotAdmin,
+    #[error("the board has been purged")]
+    Purged,
+    #[error("this device knows of no such board")]
+    NoSuchBoard,
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     #[error("this device has no record of making that edit")]
@@ -43,9 +49,10 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Error::NotMember => Code::NotMember,
-            Error::ReadOnly => Code::NotAllowed,
+            Error::ReadOnly | Error::NotAdmin => Code::NotAllowed,
+            Error::Purged => Code::Purged,
             Error::TooLarge { .. } => Code::TooLarge,
-            Error::UnknownEdit | Error::NoSuchAttachment => Code::NotFound,
+            Error::UnknownEdit | Error::NoSuchAttachment | Error::NoSuchBoard => Code::NotFound,
             Error::Interrupted => Code::Interrupted,
             Error::HoldsWork => Code::RefusedWork,
             Error::AlreadySetUp => Code::HasDevice,

@@ -98,6 +98,10 @@ pub enum Event {
         board: BoardId,
         blob: BlobId,
     },
+    /// An open board has been purged, or a purged one opened. It takes no edits, and is no longer read.
+    Purged {
+        board: BoardId,
+    },
     /// The device has stopped for good. Opening the store again resumes from what was durable.
     Failed(StoreError),
 }
@@ -113,6 +117,7 @@ impl Event {
             | Event::Rebuilt { board, .. }
             | Event::Synced { board, .. }
             | Event::Changed { board, .. }
+            | Event::Purged { board }
             | Event::Refreshed { board, .. }
             | Event::Throttled { board, .. }
             | Event::Presence { board, .. }
@@ -183,6 +188,7 @@ pub enum EditState {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct BoardStatus {
     pub is_open: bool,
+    pub is_purged: bool,
     /// The document holds all that the own relay held at the last sync, with or without a majority, and has not fallen
     /// behind since.
     pub is_caught_up: bool,

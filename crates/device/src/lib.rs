@@ -20,6 +20,7 @@ mod fragment;
 mod learned_charter;
 mod outbox;
 mod own_removals;
+mod purged;
 mod reading;
 mod refusals;
 mod salvage;

@@ -2,6 +2,8 @@
 //!
 //! Each text has a key of its own, and holds the board's key, a date and the title. So no entry builds on another's,
 //! and a renaming only has to delete the entries that it has seen. Of those that remain, the latest counts.
+//!
+//! A second map has entries of the same form, with no title, for the boards in the trash.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,8 @@ use super::state::BoardState;
 use super::union::Union;
 use super::writer::Writer;
 
-const MAP: Parent = Parent::Root("titles");
+const TITLES: &str = "titles";
+const TRASH: &str = "trash";
 /// The tag of a value that is a string.
 const TEXT: u8 = 119;
 
@@ -22,8 +25,28 @@ const TEXT: u8 = 119;
 pub struct Title {
     pub text: String,
     pub given_unix_s: u64,
+    /// When the board was put in the trash, while it is there.
+    pub trashed_unix_s: Option<u64>,
     /// The board's entries, the losers included.
     entries: Vec<Id>,
+    trash_entries: Vec<Id>,
+}
+
+impl Title {
+    pub fn is_given(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    /// Takes the board out of the trash, and returns the update that does the same to the index.
+    pub fn untrash(&mut self) -> Option<Vec<u8>> {
+        self.trashed_unix_s = None;
+        deleting(std::mem::take(&mut self.trash_entries))
+    }
+
+    /// The update that takes all of these out of the index.
+    pub fn erasing(titles: impl Iterator<Item = Title>) -> Option<Vec<u8>> {
+        deleting(titles.flat_map(|title| [title.entries, title.trash_entries].concat()).collect())
+    }
 }
 
 impl BoardState {
@@ -31,8 +54,13 @@ impl BoardState {
     pub fn titles(&self) -> BTreeMap<BoardKey, Title> {
         let ((union, _), mut titles) = (self.gather(&[]), BTreeMap::<BoardKey, Title>::new());
         for block in union.blocks.iter().filter(|block| !union.deleted.overlaps(block.ids.first().into())) {
-            let Some((key, given_unix_s, text)) = parse_entry(block) else { continue };
+            let Some((map, key, given_unix_s, text)) = parse_entry(block) else { continue };
             let title = titles.entry(key).or_default();
+            if map == TRASH {
+                title.trash_entries.push(block.ids.first());
+                title.trashed_unix_s = title.trashed_unix_s.max(Some(given_unix_s));
+                continue;
+            }
             title.entries.push(block.ids.first());
             if given_unix_s >= title.given_unix_s {
                 (title.text, title.given_unix_s) = (text.into(), given_unix_s);
@@ -56,35 +84,63 @@ impl TitleWriter {
         text: &str,
         unix_s: u64,
     ) -> Vec<u8> {
+        (title.text, title.given_unix_s) = (text.into(), unix_s);
+        let id = self.next_id(index, new_client);
+        replacing(TITLES, &mut title.entries, id, &format!("{key} {unix_s} {text}"))
+    }
+
+    /// The same for putting the board in the trash.
+    pub fn trash(
+        &mut self,
+        index: &BoardState,
+        new_client: u32,
+        (key, title): (BoardKey, &mut Title),
+        unix_s: u64,
+    ) -> Vec<u8> {
+        let unix_s = *title.trashed_unix_s.get_or_insert(unix_s);
+        let id = self.next_id(index, new_client);
+        replacing(TRASH, &mut title.trash_entries, id, &format!("{key} {unix_s} "))
+    }
+
+    fn next_id(&mut self, index: &BoardState, new_client: u32) -> Id {
         // An index that has been rebuilt may have shed the client's earlier entries.
         let next = self.0.filter(|next| index.clock_of(next.client) == next.clock);
         let id = next.unwrap_or(Id { client: new_client.into(), clock: 0 });
         self.0 = Some(Id { clock: id.clock + 1, ..id });
-        let earlier =
-            std::mem::replace(title, Title { text: text.into(), given_unix_s: unix_s, entries: vec![id] });
-        let (name, mut value) = (format!("{:x}.{:x}", id.client, id.clock), Writer(vec![TEXT]));
-        value.text(&format!("{key} {unix_s} {text}"));
-        let block = Block {
-            ids: id.into(),
-            anchor: Anchor::Inside { parent: MAP, key: Some(&name) },
-            content: Content::List { kind: kind::VALUES, bytes: &value.0 },
-        };
-        let deleted = earlier.entries.into_iter().map(Ids::from).collect();
-        Union { blocks: vec![block], deleted, ..Union::default() }.encode()
+        id
     }
 }
 
-fn parse_entry<'a>(block: &Block<'a>) -> Option<(BoardKey, u64, &'a str)> {
+/// The update that puts one entry in the place of `entries`.
+fn replacing(map: &str, entries: &mut Vec<Id>, id: Id, text: &str) -> Vec<u8> {
+    let (name, mut value) = (format!("{:x}.{:x}", id.client, id.clock), Writer(vec![TEXT]));
+    value.text(text);
+    let block = Block {
+        ids: id.into(),
+        anchor: Anchor::Inside { parent: Parent::Root(map), key: Some(&name) },
+        content: Content::List { kind: kind::VALUES, bytes: &value.0 },
+    };
+    let deleted = std::mem::replace(entries, vec![id]).into_iter().map(Ids::from).collect();
+    Union { blocks: vec![block], deleted, ..Union::default() }.encode()
+}
+
+fn deleting(entries: Vec<Id>) -> Option<Vec<u8>> {
+    let deleted = || entries.iter().copied().map(Ids::from).collect();
+    (!entries.is_empty()).then(|| Union { deleted: deleted(), ..Union::default() }.encode())
+}
+
+/// Begins with the map that it is in.
+fn parse_entry<'a>(block: &Block<'a>) -> Option<(&'a str, BoardKey, u64, &'a str)> {
     let (
-        Anchor::Inside { parent: MAP, key: Some(_) },
+        Anchor::Inside { parent: Parent::Root(map @ (TITLES | TRASH)), key: Some(_) },
         Content::List { kind: kind::VALUES, bytes: [TEXT, text @ ..] },
     ) = (block.anchor, block.content)
     else {
         return None;
     };
     let mut fields = Reader::new(text).text().ok()?.splitn(3, ' ');
-    let entry = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?);
-    (entry.2.len() <= tessellate_group::MAX_TITLE_BYTES).then_some(entry)
+    let entry = (map, fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?);
+    (entry.3.len() <= tessellate_group::MAX_TITLE_BYTES).then_some(entry)
 }
 
 #[cfg(test)]

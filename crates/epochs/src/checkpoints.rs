@@ -44,6 +44,9 @@ impl<H: Host> Group<'_, H> {
             (&advance.state.roster, advance.steps[0].standing, self.horizon());
         horizon.move_to(choice.slot);
         let store = self.host.store();
+        let purged =
+            roster.purged_boards(&self.busy.learner.chapters).expect("the checkpoint was opened with them");
+        let purged = super::purges::note(store, id, &purged);
         chapters::keep(store, id, std::mem::take(&mut self.busy.learner.chapters).iter());
         rows::put_value(store, id, &choice.value, &checkpoint.value);
         rows::CERTIFICATES.put(store, id, &choice.slot, &checkpoint.certificate);
@@ -65,6 +68,7 @@ impl<H: Host> Group<'_, H> {
             added_in: Some(1),
             admitted: Vec::new(),
             lacks_welcome: false,
+            purged,
         });
         self.note_resumed(choice.slot, seats.into_keys().collect());
         let mut acceptor = self.row.acceptor.clone();

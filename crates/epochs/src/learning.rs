@@ -320,6 +320,8 @@ impl<H: Host> Group<'_, H> {
             if !acceptor.state().voted.iter().any(|vote| vote.choice.value == choice.value) {
                 rows::put_value(store, id, &choice.value, &value);
             }
+            chapters::keep(store, id, &transition.purged.pages);
+            let purged = super::purges::note(store, id, &transition.purged.boards);
             rows::CERTIFICATES.put(store, id, &choice.slot, &epoch.certificate);
             rows::STANDING.put(store, id, &(), &standing);
             chapters::keep(store, id, &chapter);
@@ -357,6 +359,7 @@ impl<H: Host> Group<'_, H> {
                 added_in,
                 admitted,
                 lacks_welcome,
+                purged,
             });
         }
         self.review_horizon(checkpoints.last().copied());

@@ -28,6 +28,7 @@ mod memory;
 mod merging;
 mod pages;
 mod pool;
+mod purges;
 mod rows;
 pub mod seatings;
 mod serving;
@@ -52,6 +53,7 @@ use load::Load;
 use memory::Memory;
 pub use memory::holds_shards;
 use pages::PageBudgets;
+pub use purges::is_purged;
 use serde::{Deserialize, Serialize};
 use sweep::{Page, Sweep};
 use tessellate_group::{Assumption, Intent, IntentId};
@@ -117,6 +119,7 @@ pub struct Learned {
     pub admitted: Vec<(UserId, Option<DeviceId>)>,
     /// It came without its Welcome.
     pub lacks_welcome: bool,
+    pub purged: Vec<tessellate_wire::BoardId>,
 }
 
 impl Epochs {

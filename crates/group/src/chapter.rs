@@ -145,7 +145,7 @@ impl Chapters {
         require(is_as_marked, "the chapters are shorter than the roster says").map(|()| (whole, filed))
     }
 
-    fn back_from(&self, mut next: Option<Hash>) -> Result<Vec<&Chapter>, Hash> {
+    pub(crate) fn back_from(&self, mut next: Option<Hash>) -> Result<Vec<&Chapter>, Hash> {
         let mut found = Vec::new();
         while let Some(hash) = next {
             let chapter = self.0.get(&hash).ok_or(hash)?;

@@ -87,6 +87,8 @@ pub enum Action {
     SetOwner(UserId),
     /// The owner. Takes back the deletion of a group that is [kept](crate::Roster::kept_until).
     Undelete,
+    /// Admins. Ends these further boards for good.
+    Purge(Vec<tessellate_wire::BoardKey>),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

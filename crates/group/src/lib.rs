@@ -53,8 +53,9 @@ pub use premise::{Assumption, Premise};
 pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
-    Access, AccessChange, DELETED_KEPT_S, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject,
-    Transition, Unseen, WriteRight, has_room_for_key, rules_in_use,
+    Access, AccessChange, DELETED_KEPT_S, Effect, Invite, MAX_BOARDS_PER_PURGE, Payer, Progress, Purged,
+    Roster, Seat, SeatKind, Subject, Transition, Unseen, WriteRight, can_be_purged, has_room_for_key,
+    rules_in_use,
 };
 pub use value::{EpochHeader, EpochValue};
 

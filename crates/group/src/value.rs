@@ -203,6 +203,7 @@ impl EpochValue {
             roster.history == Bookmark::default().digest_with(&welcome.history),
             "the Welcome holds other keys",
         )?;
+        roster.purged_boards(&self.chapters)?;
         roster.settle(self);
         Ok((welcome, roster))
     }

@@ -82,6 +82,9 @@ pub trait Host {
     /// The latest confirmed snapshots that the device knows of, for an add or a link to name.
     fn renewals(&self, group: GroupId) -> Renewals;
 
+    /// A certified epoch shows that these boards are purged. Some may have been named before.
+    fn note_purged(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]);
+
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.
     fn follow(&mut self, topic: Topic);

@@ -52,6 +52,9 @@ pub enum Asked {
         user: UserId,
         successor: Option<UserId>,
     },
+    PurgeBoards {
+        count: usize,
+    },
 }
 
 impl ChangeInfo {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tessellate_group::{Action, MAX_NAME_BYTES, MAX_SEATS, MAX_TITLE_BYTES};
+use tessellate_group::{Action, MAX_BOARDS_PER_PURGE, MAX_NAME_BYTES, MAX_SEATS, MAX_TITLE_BYTES};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::{GroupId, UserId};
+use tessellate_wire::{BoardKey, GroupId, UserId};
 
 use super::group::{Founders, Goal, Group};
 use super::{Asked, Change, ChangeId, Error, Host, InviteLink, LinkTerms, Lookup, Membership, Role, Status};
@@ -133,6 +133,19 @@ impl Membership {
             }
         };
         self.pursue(host, group, asked, [goal])
+    }
+
+    /// The caller has checked the boards. With none, the change ends at once.
+    pub fn purge_boards(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        boards: &[BoardKey],
+    ) -> Result<ChangeId, Error> {
+        self.check_rules_for(host, &Action::Purge(Vec::new()), "a board can be purged")?;
+        let parts = boards.chunks(MAX_BOARDS_PER_PURGE).chain(boards.is_empty().then_some(boards));
+        let goals = parts.map(|part| Goal::Act(Action::Purge(part.into())));
+        self.pursue(host, group, Asked::PurgeBoards { count: boards.len() }, goals)
     }
 
     /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`].

@@ -26,9 +26,17 @@ impl Membership {
 
     /// Fails while the federation's groups can have no owners.
     pub fn check_owners_allowed(&self, host: &dyn Host) -> Result<(), Error> {
+        self.check_rules_for(host, &Action::Undelete, "a group can have an owner")
+    }
+
+    pub(super) fn check_rules_for(&self, host: &dyn Host, action: &Action, what: &str) -> Result<(), Error> {
         let rules =
             tessellate_group::rules_in_use(self.shared.settings.newest_rules, host.federation().features);
-        if rules >= Action::Undelete.first_rules() { Ok(()) } else { Err(Refused(NEEDS_TEAMS.into()).into()) }
+        if rules >= action.first_rules() {
+            Ok(())
+        } else {
+            Err(Refused(format!("{what} {NEEDS_TEAMS}")).into())
+        }
     }
 
     pub(super) fn goals_for_owner(

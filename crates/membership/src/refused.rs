@@ -25,8 +25,8 @@ pub(super) const BOARDS_CLOSED: &str =
     "the user is added, but can read no board until another admin is online";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
-pub(super) const NEEDS_TEAMS: &str =
-    "a group can have an owner only once the relays' operators have turned on the feature `teams`";
+/// This follows what cannot be done yet.
+pub(super) const NEEDS_TEAMS: &str = "only once the relays' operators have turned on the feature `teams`";
 /// This comes before another reason.
 pub(super) const REVOKED_BUT: &str = "the device is revoked, but";
 /// This follows a device's id.

@@ -39,6 +39,10 @@ pub enum Table {
     Withheld = b'U',
     Bodies = b'V',
     Welcomes = b'W',
+    /// A board that has been purged.
+    Purged = b'+',
+    /// Such a board, while it may still have records.
+    Purging = b'-',
     /// The next group that has yet to be searched for epochs without their Welcomes, if any.
     WelcomesDue = b'X',
     /// A group that may be deleted and kept, to the date until which it is.
@@ -142,6 +146,8 @@ impl Table {
             Certificates | Bodies | Welcomes | Chapters | Horizons | Standing | Rosters | Observers
             | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Kept | Unwelcomed
             | Joins => InAMove::Rebuilt,
+            // The epochs lead to these too, and so do the chapters of a checkpoint.
+            Purged | Purging => InAMove::Rebuilt,
             // It pulls the records and their notices, which lead to these.
             Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
                 InAMove::Rebuilt

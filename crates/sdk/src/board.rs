@@ -176,7 +176,11 @@ impl Board {
             state.device.sync_board(self.id);
             Ok(state.device.board_status(self.id).syncs_asked)
         })?;
-        self.shared().wait_for(|state| Ok(is_read(&state.device, call)?.then_some(()))).await?;
+        let has_ended = |device: &Core| match device.is_purged(self.id) {
+            true => Err(Error::Purged),
+            false => Ok(is_read(device, call)?.then_some(())),
+        };
+        self.shared().wait_for(|state| has_ended(&state.device)).await?;
         if let Some(backlog) = self.backlog()? {
             tokio::task::spawn_blocking(move || backlog.wait()).await.map_err(|_| Error::Closed)?;
         }

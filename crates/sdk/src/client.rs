@@ -7,7 +7,7 @@ use tessellate_device::membership::Host;
 use tessellate_device::membership::{self, ChangeId, Membership, Status};
 use tessellate_device::{Context, Device};
 use tessellate_wire::Rng;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::broadcast;
 
 use crate::driver::Driver;
 use crate::options::fresh_random;
@@ -302,9 +302,7 @@ impl Client {
     ) -> Result<(T, Pending)> {
         self.shared.act(|state| {
             let (made, change) = state.device.with_membership(start)?;
-            let (waiter, outcome) = oneshot::channel();
-            state.outcomes.insert(change, waiter);
-            Ok((made, Pending(outcome)))
+            Ok((made, Pending::of(state, change)))
         })
     }
 

@@ -14,6 +14,8 @@ pub enum Error {
     NotMember,
     #[error("this device may read the board but not write to it")]
     ReadOnly,
+    #[error("{}", tessellate_device::Error::Purged)]
+    Purged,
     /// The group turned a change down, for this reason.
     #[error("refused: {0}")]
     Refused(String),
@@ -55,6 +57,7 @@ impl Error {
         match self {
             Error::NotMember => Code::NotMember,
             Error::ReadOnly => Code::NotAllowed,
+            Error::Purged => Code::Purged,
             Error::Refused(reason) => membership::Refused(reason.clone()).code(),
             Error::EditRefused | Error::AttachmentRefused => Code::RefusedWork,
             Error::TurnedDown(standing) => standing.code().unwrap_or(Code::TurnedDown),
@@ -84,6 +87,7 @@ impl From<tessellate_device::Error> for Error {
             Core::Membership(membership::Error::Refused(why)) => Error::Refused(why.0),
             Core::WrongStorageKey => Error::WrongStorageKey,
             Core::ReadOnly => Error::ReadOnly,
+            Core::Purged => Error::Purged,
             Core::BadUpdate(bad) => Error::BadUpdate(bad),
             Core::Version(error) => Error::Version(error),
             other => Error::Device(other),

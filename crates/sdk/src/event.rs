@@ -101,6 +101,10 @@ pub enum Event {
         board: BoardId,
         update: Bytes,
     },
+    /// An open board has been purged, or a purged one opened. It takes no edits, and is no longer read.
+    Purged {
+        group: GroupId,
+    },
     /// The client has stopped for good. Opening the storage again resumes from what was durable.
     Failed(StoreError),
 }
@@ -142,6 +146,7 @@ impl Event {
             Core::AttachmentSaved { board, blob } => Event::AttachmentSaved { group: board.group, blob },
             Core::AttachmentRefused { board, blob } => Event::AttachmentRefused { group: board.group, blob },
             Core::AttachmentReady { board, blob } => Event::AttachmentReady { group: board.group, blob },
+            Core::Purged { board } => Event::Purged { group: board.group },
             Core::Listed { group } => Event::Listed { group },
             Core::Refreshed { board, update } => Event::Refreshed { board, update },
             Core::Failed(error) => Event::Failed(error),

@@ -195,6 +195,15 @@ impl Group {
     }
 }
 
+impl Pending {
+    /// Call it before a turn can report the outcome.
+    pub(crate) fn of(state: &mut crate::shared::State, change: crate::ChangeId) -> Pending {
+        let (waiter, outcome) = oneshot::channel();
+        state.outcomes.insert(change, waiter);
+        Pending(outcome)
+    }
+}
+
 impl<T> Future for Pending<T> {
     type Output = Result<T>;
 

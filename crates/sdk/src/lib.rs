@@ -29,6 +29,7 @@ mod shared;
 mod storage;
 mod tcp;
 mod tokens;
+mod trash;
 mod versions;
 mod view;
 

@@ -43,6 +43,9 @@ pub enum Refusal {
     /// Carries the relay's newest epoch, since the device may write meanwhile.
     #[error("this user has just been added, and an admin has yet to prepare the board for it")]
     Embargoed { epoch: u64 },
+    /// Carries the relay's newest epoch, since a device believes only the certified purge.
+    #[error("the board has been purged")]
+    Purged { epoch: u64 },
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]

@@ -35,6 +35,20 @@ export class Board extends Group {
       : this.client.tab.call('renameBoard', this.id, this.spaceId, title);
   }
 
+  /** Moves a further board to its space's `trashed`, and changes nothing else. Resolves once that is on the device's disk. */
+  trash(): Promise<void> {
+    return this.client.tab.call('setTrashed', this.id, this.spaceId, true);
+  }
+
+  untrash(): Promise<void> {
+    return this.client.tab.call('setTrashed', this.id, this.spaceId, false);
+  }
+
+  /** For an admin. Resolves once committed. Relays then erase the board with its attachments and versions, for good. */
+  purge(): Promise<void> {
+    return this.client.tab.call('purgeBoards', this.spaceId, [this.id]);
+  }
+
   /**
    * Has the device read the board now and after each edit while no tab has it open, so that it is current offline.
    * The client's `refreshed` event gives its content each time. The choice is stored, and the board stays unread.

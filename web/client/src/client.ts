@@ -349,7 +349,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
       this.emit('boards', [(this.boards = news.list)]);
     const space = news.type === 'space' && this.spaces.get(news.space);
     if (space) {
-      space.boards = news.list;
+      space.boards = news.list.filter(({ trashedAt }) => trashedAt === undefined);
+      space.trashed = news.list.filter(({ trashedAt }) => trashedAt !== undefined);
       this.emit('space', [space]);
     }
     if (news.type === 'devices') this.emit('devices', []);

@@ -14,6 +14,7 @@ export type ErrorCode =
   | 'invite-used-up'
   | 'turned-down'
   | 'deleted'
+  | 'purged'
   | 'forked'
   | 'too-large'
   | 'invalid'

@@ -138,6 +138,7 @@ export interface ViewState {
   claimed: boolean;
   writable: boolean;
   outsider: boolean;
+  purged: boolean;
   saveState: SaveState;
   mayBeSaved: boolean;
   /** Too few relays are known to hold some of what the document brought, and no work of the device's waits for that. */

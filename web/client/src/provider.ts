@@ -401,7 +401,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.caughtUp = this.status === 'connected' && state?.caughtUp === true;
     this.claimed = state?.claimed === true;
     this.cutOff = link === 'cut-off';
-    this.access = this.board.groupInfo?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
+    const { purged, outsider } = this.courier.state ?? {};
+    this.access = purged ? 'deleted' : (this.board.groupInfo?.access ?? (outsider ? 'none' : 'joining'));
     this.toldSaveState = this.saveState;
     this.hasLoaded ||= !!state;
     this.writable = this.hasLoaded && (this.courier.state?.writable ?? writable);

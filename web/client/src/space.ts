@@ -10,6 +10,8 @@ export class Space extends Group {
    * the device has loaded it, and the client's `space` event says when it has changed.
    */
   boards: ListedBoard[] = [];
+  /** The boards in the trash, which {@link boards} leaves out. */
+  trashed: ListedBoard[] = [];
   /** Boards that are asked for together are stored together. */
   private batch: { titles: string[]; made: Promise<(BoardId | Failure)[]> } | undefined;
 
@@ -39,6 +41,13 @@ export class Space extends Group {
     await this.batch?.made;
     await this.client.tab.flush(this.group);
     return this.client.tab.call('flushSpace', this.group);
+  }
+
+  /** {@link Board.purge} for many boards, in few commits. It purges none if the space lacks one of them. */
+  async purge(boards: BoardId[]): Promise<void> {
+    check.texts({ boards });
+    await this.batch?.made;
+    return this.client.tab.call('purgeBoards', this.group, boards);
   }
 
   /** Erases this device's refused edits, titles and attachments on all the boards. */

@@ -30,6 +30,7 @@ export type Role = 'viewer' | 'editor' | 'admin';
  * - `creating`: made here, and editable, but the relays have yet to confirm it.
  * - `joining`: waiting for the keys, or for the relays to say whether the user is a member.
  * - `none`: the relays know of no such board with this user in it. Only a provider says so, and it joins if added.
+ * - `deleted`: its group was deleted, or the board purged.
  * - `forked`: relays certified two histories, so the device has stopped using the board.
  */
 export type Access = 'creating' | 'joining' | 'none' | 'member' | 'removed' | 'deleted' | 'forked';
@@ -108,6 +109,8 @@ interface BoardSummary {
 /** One of a space's boards. */
 export interface ListedBoard extends BoardSummary {
   keptCurrent: boolean;
+  /** When it was put in the trash, while it is there. In milliseconds, as for `Date`. */
+  trashedAt?: number;
 }
 
 /** A group, and its first board. */
@@ -169,6 +172,7 @@ export type Asked =
   | { type: 'rename'; title: string }
   | { type: 'setName'; name: string }
   | { type: 'createInvite'; invite: string; role: Role; validForSeconds: number }
+  | { type: 'purge'; count: number }
   | { type: 'revokeInvite'; invite: string }
   | { type: 'revokeDevice'; device: DeviceId };
 

@@ -70,6 +70,7 @@ impl Core {
         let (membership, writable) = (self.device.membership(), self.device.check_writable(board).is_ok());
         let standing = match membership.group(board.group).map(|info| info.status) {
             _ if writable => "writer",
+            _ if status.is_purged => "outsider",
             Some(Status::Member) => "viewer",
             Some(Status::Joining) | None if !self.device.is_uninvited(board) => "joining",
             _ => "outsider",
@@ -85,6 +86,7 @@ impl Core {
             refused: status.has_refused_work(),
             may_be_saved: status.may_be_saved > 0,
             creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
+            purged: status.is_purged,
             standing,
         })
     }

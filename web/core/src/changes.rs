@@ -43,6 +43,7 @@ enum Asked<'a> {
     CreateInvite { invite: DeviceId, role: Role, valid_for_seconds: f64 },
     RevokeInvite { invite: DeviceId },
     RevokeDevice { device: DeviceId },
+    Purge { count: usize },
     Unknown,
 }
 
@@ -94,6 +95,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
         match *asked {
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
+            membership::Asked::PurgeBoards { count } => Asked::Purge { count },
             membership::Asked::Join => Asked::Join,
             membership::Asked::CreateInvite { invite, role, valid_for_s } => {
                 Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }

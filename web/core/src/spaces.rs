@@ -1,11 +1,12 @@
 //! A group's list of boards.
 
 use serde::Serialize;
-use tessellate_device::BoardInfo;
+use tessellate_device::{BoardInfo, Code};
 use tessellate_wire::BoardId;
 use wasm_bindgen::prelude::*;
 
 use crate::boards::parse_board;
+use crate::failure::Failure;
 use crate::{Core, Result, to_js};
 
 #[derive(Serialize)]
@@ -16,6 +17,8 @@ struct ListedBoard {
     updated_at: f64,
     unread: bool,
     kept_current: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trashed_at: Option<f64>,
 }
 
 #[wasm_bindgen]
@@ -26,8 +29,9 @@ impl Core {
         Ok(self.device.follow_list(group.parse()?))
     }
 
+    /// With those in the trash.
     pub fn boards(&mut self, group: &str) -> Result<JsValue> {
-        to_js(&Vec::from_iter(self.device.boards(group.parse()?).into_iter().map(ListedBoard::from)))
+        to_js(&Vec::from_iter(self.device.all_boards(group.parse()?).into_iter().map(ListedBoard::from)))
     }
 
     #[wasm_bindgen(js_name = syncList)]
@@ -53,6 +57,29 @@ impl Core {
         Ok(self.device.rename_board(parse_board(board)?, title).map(drop)?)
     }
 
+    #[wasm_bindgen(js_name = knowsBoard)]
+    pub fn knows_board(&mut self, board: &str) -> Result<bool> {
+        Ok(self.device.knows_board(parse_board(board)?))
+    }
+
+    #[wasm_bindgen(js_name = setTrashed)]
+    pub fn set_trashed(&mut self, board: &str, is_trashed: bool) -> Result<()> {
+        Ok(self.device.set_trashed(parse_board(board)?, is_trashed).map(drop)?)
+    }
+
+    #[wasm_bindgen(js_name = purgeBoards)]
+    pub fn purge_boards(&mut self, group: &str, boards: Vec<String>) -> Result<f64> {
+        let (group, mut keys) = (group.parse()?, Vec::new());
+        for board in boards {
+            let board = parse_board(&board)?;
+            if board.group != group {
+                return Err(Failure(Code::Invalid, "a board is of another space".into()));
+            }
+            keys.push(board.key);
+        }
+        Ok(self.device.purge_boards(group, &keys)?.0 as f64)
+    }
+
     #[wasm_bindgen(js_name = keepCurrent)]
     pub fn keep_current(&mut self, board: &str, is_kept: bool) -> Result<()> {
         self.device.keep_current(parse_board(board)?, is_kept);
@@ -72,8 +99,15 @@ impl Core {
 }
 
 impl From<BoardInfo> for ListedBoard {
-    fn from(BoardInfo { id, title, updated_unix_s, is_unread, is_kept_current }: BoardInfo) -> ListedBoard {
-        let updated_at = updated_unix_s as f64 * 1e3;
-        ListedBoard { id, title, updated_at, unread: is_unread, kept_current: is_kept_current }
+    fn from(info: BoardInfo) -> ListedBoard {
+        let ms = |unix_s: u64| unix_s as f64 * 1e3;
+        ListedBoard {
+            id: info.id,
+            title: info.title,
+            updated_at: ms(info.updated_unix_s),
+            unread: info.is_unread,
+            kept_current: info.is_kept_current,
+            trashed_at: info.trashed_unix_s.map(ms),
+        }
     }
 }

@@ -110,6 +110,7 @@ pub struct BoardStatus {
     pub refused: bool,
     pub may_be_saved: bool,
     pub creating: bool,
+    pub purged: bool,
     pub standing: &'static str,
 }
 

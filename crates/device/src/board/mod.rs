@@ -358,7 +358,7 @@ impl<D: Document> Board<D> {
 
     pub fn needs_rebuilding<S: Store>(&self, core: &Core<S>) -> bool {
         self.full.as_ref().is_some_and(|full| full.content.is_tainted || full.content.is_rebuild_due)
-            && matches!(core.standing(self.id.group), Standing::Reader | Standing::Writer | Standing::Creator)
+            && matches!(core.standing_on(self.id), Standing::Reader | Standing::Writer | Standing::Creator)
     }
 
     /// The caller subscribes again.

@@ -150,6 +150,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn check_unreleased(&mut self, id: BoardId, blob: BlobId) -> Result<(), Error> {
+        if self.is_purged(id) && !blob::is_stored(&self.core.context.rows, Topic::Blob(id, blob)) {
+            return Err(Error::Purged);
+        }
         if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) && !self.is_in_version(id, blob)
         {
             self.downloads.remove(&Topic::Blob(id, blob));

@@ -80,6 +80,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), false);
             self.follow_open_boards(id);
             self.refocus();
+            self.review_if_purged(id);
         }
     }
 
@@ -117,6 +118,9 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
         let unsettled = self.outbox.own_edits(id).map(|(edits, ..)| edits.count as usize).sum();
         let work = BoardStatus { unsettled, ..self.work_on(id) };
+        if self.is_purged(id) {
+            return BoardStatus { is_purged: true, is_open: self.shown_board(id).is_some(), ..work };
+        }
         self.shown_board(id).map_or(work, |board| board.status(work))
     }
 
@@ -124,6 +128,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn check_writable(&self, id: BoardId) -> Result<(), Error> {
         self.core.context.rows.check()?;
         match self.core.standing(id.group) {
+            _ if self.is_purged(id) => Err(Error::Purged),
             Standing::Creator | Standing::Writer => Ok(()),
             Standing::Reader => Err(Error::ReadOnly),
             Standing::Out | Standing::Unknown => Err(Error::NotMember),

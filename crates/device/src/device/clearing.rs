@@ -27,6 +27,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.outbox.forget_refused(board);
         }
         self.forget_space(group);
+        self.core.context.purged.forget(group);
         self.drafts.forget(group);
         self.postponed_counts.retain(|id, _| id.group != group);
         self.core.context.sending.remove(&group);

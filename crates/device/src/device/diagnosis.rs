@@ -98,6 +98,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn diagnose_board(&self, id: BoardId, is_device_well: bool) -> Vec<Finding> {
         let (status, group) = (self.board_status(id), self.core.membership.group(id.group));
         let mut findings = Vec::from_iter(match group.map(|info| info.status) {
+            _ if status.is_purged => Some(finding(Code::Purged, crate::Error::Purged)),
             Some(Status::Deleted) => Some(finding(Code::Deleted, tessellate_group::Reason::Deleted)),
             Some(Status::Forked) => Some(finding(Code::Forked, Error::Forked)),
             status if status == Some(Status::Removed) || self.is_uninvited(id) => {

@@ -589,13 +589,16 @@ impl<S: Store, D: Document> Device<S, D> {
             _ => {}
         }
         match (operation, topic, &refusal) {
-            (Operation::Epoch | Operation::Lookup, ..) | (Operation::Subscribe, Topic::Board(_), _) => {
+            (Operation::Epoch | Operation::Lookup, ..) | (Operation::Subscribe, Topic::Board(_), _)
+                if !matches!(refusal, Refusal::Purged { .. }) =>
+            {
                 core.membership.handle_refused(&mut core.context, topic, operation, refusal);
             }
             (_, Topic::Board(id), &Refusal::NotMember { epoch }) => {
                 core.membership.handle_relay_epoch(&mut core.context, id.group, epoch);
             }
-            (_, Topic::Board(id), &Refusal::ReadOnly { epoch }) => {
+            (_, Topic::Board(id), &Refusal::ReadOnly { epoch })
+            | (_, Topic::Board(id) | Topic::Blob(id, _), &Refusal::Purged { epoch }) => {
                 core.membership.handle_relay_epoch(&mut core.context, id.group, Some(epoch));
             }
             _ => {}

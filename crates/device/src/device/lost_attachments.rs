@@ -66,6 +66,15 @@ impl<S: Store, D: Document> Device<S, D> {
         self.start_checks();
     }
 
+    pub(super) fn end_checks(&mut self, id: BoardId) {
+        let (checks, stays) = (&mut self.checks, |topic: &Topic| topic.board() != Some(id));
+        checks.queued.retain(stays);
+        checks.doubted.retain(stays);
+        checks.running.retain(|topic, _| stays(topic));
+        checks.counting.retain(|topic, _| stays(topic));
+        self.start_checks();
+    }
+
     pub(super) fn doubt_attachments(&mut self, id: BoardId) {
         self.core.doubt_attachments(id);
         self.check_attachments(id);

@@ -14,6 +14,7 @@ pub(crate) mod ledger;
 mod lost_attachments;
 #[cfg(feature = "yrs")]
 pub(crate) mod postponed;
+mod purging;
 mod recovering;
 mod refused;
 mod renewals;
@@ -215,6 +216,7 @@ impl<S: Store, D: Document> Device<S, D> {
             sharing: Default::default(),
             shared_spaces: Default::default(),
             embargoes: Default::default(),
+            purged: Default::default(),
             differing_folds: 0,
             wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),
@@ -242,6 +244,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(learned) = learned_charter::load(&context.rows) {
             context.follow_charter(&learned);
         }
+        context.purged = crate::purged::Purged::load(&context.rows);
         context.wake_for_renewals();
         context.embargoes = Embargoes::load(&context.rows);
         context.wake_for_embargoes();

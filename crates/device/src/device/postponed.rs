@@ -136,7 +136,11 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<bool, Error> {
         let (_, mut due) = self.due_among(id, ready)?;
         due.retain(|it| it.markers().next_back().is_none_or(|marker| !found.contains(&marker)));
-        self.set_postponed_aside(id, &due, self.core.standing(id.group) != Standing::Reader)?;
+        self.set_postponed_aside(
+            id,
+            &due,
+            self.core.standing_on(id) != Standing::Reader && !self.is_purged(id),
+        )?;
         self.forget_postponed(id, ready);
         Ok(!due.is_empty())
     }

@@ -44,6 +44,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether [`Device::recover_board`] is under way.
     pub fn is_recovering(&self, id: BoardId) -> Result<bool, Error> {
         match self.core.standing(id.group) {
+            _ if self.is_purged(id) => Err(Error::Purged),
             Standing::Out | Standing::Unknown => Err(Error::NotMember),
             _ => Ok(self.boards.get(&id).is_some_and(Board::is_recovering)),
         }

@@ -105,11 +105,11 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.refuse_if_uninvited(id);
         // Only a device that may write could still make them.
-        if self.core.standing(id.group) == Standing::Out && self.postponed_counts.remove(&id).is_some() {
+        if self.core.standing_on(id) == Standing::Out && self.postponed_counts.remove(&id).is_some() {
             self.core.context.rows.delete(Table::Postponed.of_board(id));
             self.review_ledger(id);
         }
-        let can_read = matches!(self.core.standing(id.group), Standing::Writer | Standing::Reader);
+        let can_read = matches!(self.core.standing_on(id), Standing::Writer | Standing::Reader);
         let rows = &mut self.core.context.rows;
         // It holds them too.
         if can_read && self.outbox.refused_edits(id) > 0 {
@@ -119,6 +119,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.drop_refused_attachments(rows, id);
         rows.ticket();
         self.review_refused(id);
+        self.review_if_purged(id);
     }
 
     /// Stops reporting an open board's refused edits if it has them all by now, as after the app has made them again.
@@ -128,7 +129,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(board) = self.boards.get(&id).filter(|board| !board.needs_rebuilding(&self.core)) else {
             return;
         };
-        let standing = self.core.standing(id.group);
+        let standing = self.core.standing_on(id);
         let is_writer = matches!(standing, Standing::Writer | Standing::Creator);
         let is_read = board.is_synced() && (is_writer || standing == Standing::Reader);
         // A writer makes whatever its board holds count for everyone.
@@ -194,13 +195,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// It builds on nothing, so it may show what it has until it can read the board again.
     pub(super) fn is_offline_viewer(&self, id: BoardId) -> bool {
-        self.connectivity() == Connectivity::Offline && self.core.standing(id.group) == Standing::Reader
+        self.connectivity() == Connectivity::Offline && self.core.standing_on(id) == Standing::Reader
     }
 
     /// A device that cannot read the board goes back to the copy that it had. A viewer keeps what it has read so far.
     pub(super) fn restore_former_copy(&mut self, id: BoardId) {
         let is_blank = || self.board_state(id).is_some_and(|state| state.state_vector() == [0]);
-        if (self.core.standing(id.group) == Standing::Out || (self.is_offline_viewer(id) && is_blank()))
+        if (self.core.standing_on(id) == Standing::Out || (self.is_offline_viewer(id) && is_blank()))
             && let Some(former) = self.former_copy(id)
             && let Some(board) = self.boards.get_mut(&id)
             && board.restore(&mut self.core, former)

@@ -109,7 +109,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let (topic, now) = (Topic::Board(id), self.core.context.now());
         // The group will refuse the change, or the board is one that measures load and has no content.
         let is_needless = self.core.standing(id.group) != Standing::Creator && !self.is_admin_of(id.group)
-            || self.outbox.light.contains(&id);
+            || self.outbox.light.contains(&id)
+            || self.is_purged(id);
         let context = &mut self.core.context;
         // The change could not leave either. The next session's subscription leads back here.
         if context.link.relay().is_none() && !is_needless {

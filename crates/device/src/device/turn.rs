@@ -167,6 +167,7 @@ impl<S: Store, D: Document> Device<S, D> {
         while let Some(errand) = self.core.context.errands.pop_front() {
             self.run_errand(errand);
         }
+        has_worked |= self.tend_purges();
         self.start_board_checks();
         self.fill_backstage();
         for topic in self.core.context.agenda.take_due(now) {
@@ -265,6 +266,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to(&mut self, topic: Topic) {
+        if let Some(id) = topic.board().filter(|id| self.is_purged(*id)) {
+            return self.attend_to_purged(topic, id);
+        }
         let mut permit = Permit { may_seal: false, missing: Vec::new(), is_open: false };
         if let Some(id) = topic.board().filter(|id| !id.is_first() && self.outbox.has_entries(topic)) {
             self.make_space(id.group);
@@ -342,6 +346,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.rebuild_if_tainted(id);
         self.give_refused_titles(id);
+        self.erase_purged_titles(id);
         self.note_unwatched_news(id);
         self.advance_backstage(id);
     }

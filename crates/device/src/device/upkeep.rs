@@ -11,7 +11,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether a snapshot, a version, a checkpoint or mail is under way, and relays are letting it go on.
     pub fn has_upkeep(&self) -> bool {
         let is_snapshotting = |(id, board): (&BoardId, &Board<D>)| {
-            board.is_busy_with_snapshot() && !self.outbox.is_snapshot_refused(*id)
+            board.is_busy_with_snapshot() && !self.outbox.is_snapshot_refused(*id) && !self.is_purged(*id)
         };
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
             && (self.boards.iter().any(is_snapshotting)

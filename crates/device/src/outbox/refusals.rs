@@ -47,8 +47,14 @@ impl Outbox {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
             Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
             Refusal::BadCredential if core.membership.is_revoked() => true,
+            // A member is about to learn of it from an epoch.
+            Refusal::Purged { .. } if own_epoch.is_some() => false,
             // Otherwise one relay could stop any record, such as a revocation, by saying that it has no quota.
-            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
+            Refusal::Malformed(_)
+            | Refusal::TooLarge { .. }
+            | Refusal::Quota(_)
+            | Refusal::BadCredential
+            | Refusal::Purged { .. } => {
                 if queue.refused_at.is_empty() || core.context.now() - queue.refused_since > REFUSAL_STANDS {
                     (queue.refused_at, queue.refused_since) = (RelaySet::default(), core.context.now());
                 }
@@ -101,19 +107,30 @@ impl Outbox {
         queue.rewind();
     }
 
+    /// Nothing more is sent to a topic of a purged board.
+    pub fn end_purged<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, board: BoardId) {
+        if self.has_entries(topic) {
+            core.context.carrier.withdraw(topic);
+            self.give_up_writing(core, topic, board);
+        }
+        self.tidy(core, topic, false);
+    }
+
     /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
     pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, board: BoardId) {
         // The device may have started from a Welcome that is older than its promotion.
-        if core.standing(board.group) == Standing::Reader && core.membership.is_offered_epochs(board.group) {
+        if core.standing_on(board) == Standing::Reader && core.membership.is_offered_epochs(board.group) {
             return;
         }
         if topic == Topic::Board(board) && self.own_edits(board).any(|(.., is_saved)| !is_saved) {
             self.credit_fenced(core, board);
         }
         let Some(queue) = self.queues.get(&topic) else { return };
-        let is_deleted = (core.membership.group(board.group))
-            .is_some_and(|info| info.status == Status::Deleted && info.kept_until_unix_s.is_none());
-        let may_hand_in = core.standing(board.group) == Standing::Reader;
+        let is_purged = core.context.purged.contains(board);
+        let is_deleted = is_purged
+            || (core.membership.group(board.group))
+                .is_some_and(|info| info.status == Status::Deleted && info.kept_until_unix_s.is_none());
+        let may_hand_in = core.standing_on(board) == Standing::Reader;
         let may_send = |entry: &Entry| entry.is_proof() || may_hand_in && entry.is_signed_chunk();
         if !is_deleted && queue.entries.iter().all(may_send) {
             return;
@@ -150,7 +167,7 @@ impl Outbox {
                 // An attachment is reported by itself, and is noted again if it goes out.
                 update: if Catalogue::is_only_adding(update) { Bytes::new() } else { update.clone() },
                 release: removal_in(&cargo),
-                may_be_saved: has_joined,
+                may_be_saved: has_joined && !is_purged,
                 first_record: first_record.take().filter(|_| carrier_of(&cargo).is_none()),
                 request: None,
             };

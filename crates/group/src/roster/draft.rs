@@ -56,6 +56,7 @@ pub struct Draft<'a> {
     /// The places of the false premises of the intent that is being decided.
     pub(super) denied: Vec<usize>,
     pub(super) assumptions: Vec<Assumption>,
+    pub(super) purged: super::Purged,
 }
 
 /// A finished draft.
@@ -122,6 +123,7 @@ impl<'a> Draft<'a> {
             turned_away: BTreeSet::new(),
             denied: Vec::new(),
             assumptions: Vec::new(),
+            purged: Default::default(),
         };
         if rules >= 3 {
             draft.roster.standing.extension.get_or_insert_default().rules = rules;
@@ -177,6 +179,7 @@ impl<'a> Draft<'a> {
             self.outcomes.len() < MAX_INTENTS_PER_EPOCH && intent_bytes <= MAX_INTENT_BYTES_PER_EPOCH,
             "too many intents",
         )?;
+        self.check_room_for_purge(intent.action())?;
         // A path would replace keys that every holder of the link must be able to derive.
         let only_seats = matches!(
             intent.action(),
@@ -293,6 +296,7 @@ impl<'a> Draft<'a> {
             is_checkpoint,
             mends_keys,
             assumptions: self.assumptions,
+            purged: self.purged,
         };
         let mut roster = self.roster;
         roster.epochs += 1;
@@ -392,6 +396,7 @@ impl<'a> Draft<'a> {
             Action::Delete => self.delete(author)?,
             Action::Undelete => self.undelete(author)?,
             Action::SetOwner(user) => self.set_owner(author, *user)?,
+            Action::Purge(boards) => self.purge(author, boards)?,
         }
         Ok(Vec::new())
     }

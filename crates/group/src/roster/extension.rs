@@ -32,6 +32,7 @@ pub(crate) struct Sixth {
     /// The group's first epoch under these rules or later ones.
     pub since: u64,
     pub ownership: Ownership,
+    pub purges: super::purges::Purges,
 }
 
 /// What version 5 has added.

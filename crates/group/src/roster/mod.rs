@@ -10,6 +10,7 @@ mod ownership;
 mod pardon;
 mod past;
 mod precedence;
+mod purges;
 mod recovery_keys;
 mod rekeying;
 mod removal;
@@ -28,6 +29,7 @@ use extension::{Extension, Fifth, Fourth, Sixth, Standing};
 pub use ownership::DELETED_KEPT_S;
 pub(crate) use past::Past;
 pub use precedence::Subject;
+pub use purges::{MAX_BOARDS_PER_PURGE, Purged, can_be_purged};
 pub use recovery_keys::has_room_for_key;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
@@ -157,6 +159,7 @@ pub struct Transition {
     pub mends_keys: bool,
     /// What relays must find in users' directories before they vote for it.
     pub assumptions: Vec<Assumption>,
+    pub purged: Purged,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -70,6 +70,7 @@ impl Action {
             | Action::CreateInviteOnTerms { .. }
             | Action::SetOwner(_)
             | Action::Undelete
+            | Action::Purge(_)
             | Action::Delete => Some(Role::Admin),
             Action::SetTitle { .. } => Some(Role::Editor),
             Action::Leave | Action::SetName { .. } => Some(Role::Viewer),

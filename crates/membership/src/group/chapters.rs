@@ -3,7 +3,7 @@
 //! It needs no timer: a device that gets no further asks for the Welcome again, at another relay in the end.
 
 use bytes::Bytes;
-use tessellate_group::Chapters;
+use tessellate_group::{Chapters, Roster};
 use tessellate_wire::Hash;
 use tessellate_wire::epoch::{EpochRequest, LeafProof, Seating};
 
@@ -24,6 +24,12 @@ pub(super) enum Waiting {
 impl Group {
     pub(super) fn chapters(&self) -> Chapters {
         self.gathering.as_ref().map(|gathering| gathering.chapters.clone()).unwrap_or_default()
+    }
+
+    /// The device has started from a Welcome with this roster.
+    pub(super) fn note_skipped_purges(&self, context: &mut Context, roster: &Roster) {
+        let boards = roster.purged_boards(&self.chapters()).expect("the Welcome was opened with them");
+        context.host.note_purged(self.id(), &boards);
     }
 
     pub(super) fn fetch_chapters(&mut self, context: &mut Context, newest: Hash, waiting: Waiting) {

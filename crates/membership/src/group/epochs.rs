@@ -117,6 +117,7 @@ impl Group {
                 }
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
+                context.host.note_purged(group, &transition.purged.boards);
                 self.handle_transition(context, &transition);
                 self.consider_checkpoint(context, &transition, is_own);
             }

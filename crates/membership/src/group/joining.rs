@@ -263,6 +263,7 @@ impl Group {
         let (roots, identity) =
             (self.roots(context.host, context.account), context.account.identity().clone());
         let member = Member::join_again(&identity, &mut context.account.keyring, value, &roots)?;
+        self.note_skipped_purges(context, member.roster());
         self.summary.cleared_roots = None;
         context.account.handle_joined(context.host);
         self.start_as(context, member, value.header.committer);

@@ -15,6 +15,7 @@ mod key_search;
 mod lead_in;
 mod leaving;
 mod lockout;
+mod newer_rules;
 mod nudge;
 mod offboarding;
 mod own_devices;

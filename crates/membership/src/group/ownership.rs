@@ -112,39 +112,24 @@ impl Group {
         rows.shred();
     }
 
-    /// Only newer rules know of owners. An admin who names one accepts those, whichever devices that leaves behind.
     pub(super) fn prepare_for_owner(&mut self, context: &mut Context) {
         let is_naming =
             |wish: &Wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::SetOwner(_)));
         for id in self.wish_ids(is_naming) {
-            let Goal::Act(ref action @ Action::SetOwner(user)) = self.wishes[&id].goal else { continue };
-            let (rules, own) = (action.first_rules(), context.account.identity().user());
+            let Goal::Act(Action::SetOwner(user)) = self.wishes[&id].goal else { continue };
             if self.is_adding(user) || self.catch_up.is_behind() {
                 continue;
             }
+            let is_admin = self.info().role == Some(Role::Admin);
             let Some(roster) = self.member(context.host, context.account).map(|it| it.roster()) else {
                 return;
             };
-            if roster.role(own) != Some(Role::Admin) {
-                self.end_wish(context, id, Part::Refused(Reason::NotAllowed.into()));
-            } else if roster.role(user).is_none() {
+            if is_admin && roster.role(user).is_none() {
                 // The add has said why.
                 self.end_wish(context, id, Part::NotAdded { user, why: Reason::UnknownTarget.into() });
-            } else if roster.newest_rules() < rules && !self.wishes.values().any(Wish::accepts_rules) {
-                self.wish(context, Goal::Act(Action::AcceptRules(rules)), None);
+            } else {
+                self.accept_rules_for(context, id);
             }
         }
-    }
-
-    /// Whether relays would turn the action away, since the group's rules are too old for it.
-    pub(super) fn is_too_old_for(&self, action: &Action) -> bool {
-        let is_too_old = |roster: &Roster| roster.newest_rules() < action.first_rules();
-        action.first_rules() > 1 && self.replica.as_ref().is_some_and(|it| is_too_old(it.member.roster()))
-    }
-}
-
-impl Wish {
-    fn accepts_rules(&self) -> bool {
-        matches!(self.goal, Goal::Act(Action::AcceptRules(_)))
     }
 }

@@ -86,6 +86,7 @@ impl Group {
             Err(error) => return tracing::warn!(?group, %error, "cannot start from a checkpoint"),
         }
         let roster = replica.member.roster().clone();
+        self.note_skipped_purges(context, &roster);
         self.gathering = None;
         let was_created = self.info().status == Status::Member;
         self.summarise(context, Status::Member);

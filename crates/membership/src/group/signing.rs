@@ -22,6 +22,7 @@ enum Lane {
     Keys,
     /// Other wishes may be waiting for it.
     Undeletion,
+    Purges,
     /// The user's own rights, on which every other wish depends.
     Everything,
 }
@@ -35,6 +36,7 @@ impl Group {
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
         self.prepare_for_owner(context);
+        self.prepare_for_purge(context);
         let own_user = context.account.identity().user();
         if self.wishes.values().any(|wish| {
             wish.goal.ends_any_embargo_on().is_some()
@@ -201,6 +203,7 @@ impl Group {
         let roster = self.replica.as_ref().map(|replica| replica.member.roster());
         matches!((&self.wishes[&id].goal, roster), (Goal::Act(Action::Revoke(revocation)), Some(roster))
             if roster.upholds(revocation) && !roster.seats_any_disowned_by(revocation))
+            || matches!(&self.wishes[&id].goal, Goal::Act(Action::Purge(boards)) if boards.is_empty())
     }
 
     /// `None` while the action cannot be made yet.
@@ -436,6 +439,7 @@ impl Goal {
             Goal::SetTitle(_) => Lane::Title,
             Goal::SetName(_) => Lane::Name,
             Goal::Rotate => Lane::Keys,
+            Goal::Act(Action::Purge(_)) => Lane::Purges,
             Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
         })
     }

@@ -153,6 +153,14 @@ impl<S: Store> Shared<S> {
         self.if_cached(&Topic::Board(board), |state| state.listed_until = Default::default());
     }
 
+    /// Call it before the board is unlisted.
+    pub(super) fn free_place_of(&mut self, board: BoardId) {
+        if self.listed(board).is_some_and(|row| row.is_counted) {
+            let count = self.board_count(board.group).saturating_sub(1);
+            Table::Boards.put(&mut self.store, &board.group.0, &count);
+        }
+    }
+
     pub(super) fn unlist_board(&mut self, board: BoardId) {
         if let Some(row) = self.listed(board) {
             Table::Edited.delete(&mut self.store, &place(board.group, row.position));

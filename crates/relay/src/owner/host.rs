@@ -57,6 +57,7 @@ impl<S: Store> Owner<S> {
             self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
         }
         self.shared.set_standing(group, standing);
+        self.purging.begin(&mut self.shared, &learned.purged);
         self.review_embargoes(learned);
         self.cuts.note_epoch(&self.shared, group);
         self.feed.note_change(&mut self.shared, &Topic::of_group(group));

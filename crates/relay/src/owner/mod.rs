@@ -52,6 +52,7 @@ pub use retention::allowances::charge_token;
 use retention::cut_queue::CutQueue;
 use retention::erasing::Erasing;
 use retention::lapses::Lapses;
+use retention::purging::Purging;
 use retention::reserve::Reserve;
 use retention::reserve_share::ReserveShare;
 use retention::shedding::Shedding;
@@ -117,6 +118,7 @@ pub struct Owner<S> {
     late_boards: Option<Vec<BoardId>>,
     erasing: Erasing,
     lapses: Lapses,
+    purging: Purging,
     shedding: Shedding,
     cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
@@ -151,6 +153,7 @@ impl<S: Store> Owner<S> {
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
             lapses: Lapses::default(),
+            purging: Purging::open(),
             pledges: Pledges::open(&shared.store),
             reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
@@ -469,6 +472,7 @@ impl<S: Store> Owner<S> {
         self.tend_cuts();
         self.tend_lapses();
         self.erasing.step(&mut self.shared);
+        self.purging.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);
         self.tend_bucket();
         self.note_deferred_snapshots();

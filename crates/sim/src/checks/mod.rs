@@ -14,6 +14,7 @@ mod servers;
 mod synced;
 mod trims;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessellate_device::{Event, membership};
@@ -21,7 +22,7 @@ use tessellate_relay::Boot;
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{Federation, NodeId, RelaySet, Shards, Time, Topic};
+use tessellate_wire::{BoardId, Federation, NodeId, RelaySet, Shards, Time, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
@@ -53,6 +54,8 @@ pub struct Checks {
     pub may_snapshots_be_wrong: bool,
     /// No writer gets snapshots wrong on purpose, and no relay gives logs other names or keeps blobs back.
     pub must_folds_agree: bool,
+    /// The boards that an admin has asked to purge.
+    pub doomed: BTreeSet<BoardId>,
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
@@ -74,6 +77,7 @@ impl Checks {
             liars,
             do_lies_last: false,
             must_folds_agree: false,
+            doomed: BTreeSet::new(),
             epochs,
             is_snapshot_wrong: false,
             may_snapshots_be_wrong: false,

@@ -15,6 +15,7 @@ mod node_disk;
 mod nodes;
 mod place;
 mod processor;
+mod purging;
 mod releases;
 mod settle;
 mod sockets;

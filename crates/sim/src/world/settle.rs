@@ -16,7 +16,7 @@ use crate::checks::{Made, Skips, held_keys, read_forged, read_map, read_text};
 /// more than a quarter of it for such edits has their time, and this.
 const PATIENCE_BESIDE_BULK: Duration = Duration::from_secs(45);
 
-type Unmet = Result<(), String>;
+pub(super) type Unmet = Result<(), String>;
 
 struct Owed {
     device: Dev,
@@ -77,10 +77,13 @@ impl World {
         self.devices().into_iter().filter(is_listed).collect()
     }
 
-    /// The group's first board, and each that has been edited with [`World::set`].
+    /// The group's first board, and each that has been edited with [`World::set`] and is not purged.
     pub fn boards(&self, group: GroupId) -> BTreeSet<BoardId> {
         let edited = self.checks.edits.made.iter().map(|made| made.board);
-        edited.filter(|board| board.group == group).chain([group.first_board()]).collect()
+        let mut boards = BTreeSet::from_iter(edited.filter(|board| board.group == group));
+        boards.retain(|board| !self.is_purged(*board));
+        boards.insert(group.first_board());
+        boards
     }
 
     /// Every honest relay must get what any has taken.
@@ -169,6 +172,7 @@ impl World {
                 members.iter().for_each(|member| self.open(*member, *board));
             }
             self.unmet_epochs(group, &members)?;
+            self.unmet_purges(group, &members)?;
             boards.iter().try_for_each(|board| self.unmet_board(*board, &members))?;
             self.unmet_keys(group, &members)?;
             boards.iter().try_for_each(|board| self.unmet_copies(Topic::Board(*board)))?;
@@ -341,6 +345,6 @@ impl World {
     }
 }
 
-fn require(is_met: bool, describe: impl FnOnce() -> String) -> Unmet {
+pub(super) fn require(is_met: bool, describe: impl FnOnce() -> String) -> Unmet {
     if is_met { Ok(()) } else { Err(describe()) }
 }

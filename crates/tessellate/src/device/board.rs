@@ -6,7 +6,7 @@ use clap::Subcommand;
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut};
-use tessellate_sdk::{Board, BoardId, EditId, Error, Event, GroupId, MembershipEvent};
+use tessellate_sdk::{Board, BoardId, EditId, Error, Event, Group, GroupId, MembershipEvent};
 
 use super::keys::{edit, entries_after, key_edit};
 use super::salvage::Wanted;
@@ -30,6 +30,24 @@ pub enum Command {
         group: GroupId,
         #[command(flatten)]
         format: Format,
+        /// List the boards in the trash, which are otherwise left out
+        #[arg(long)]
+        trashed: bool,
+    },
+    /// Put a further board in the trash
+    Trash {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+    },
+    /// Take a board out of the trash
+    Untrash {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+    },
+    /// Erase further boards of one group for good, with their attachments and versions
+    Purge {
+        #[arg(value_name = "BOARD", required = true)]
+        board_ids: Vec<BoardId>,
     },
     /// Change a board's title
     Rename {
@@ -105,7 +123,12 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Command::Create { group, title } => board_list::create(session, group, &title).await,
-            Command::List { group, format } => board_list::print(session, group, format).await,
+            Command::List { group, format, trashed } => {
+                board_list::print(session, group, format, trashed).await
+            }
+            Command::Trash { board_id } => board_list::edit(session, board_id, Group::trash_board).await,
+            Command::Untrash { board_id } => board_list::edit(session, board_id, Group::untrash_board).await,
+            Command::Purge { board_ids } => board_list::purge(session, &board_ids).await,
             Command::Rename { board_id, title } => board_list::rename(session, board_id, &title).await,
             Command::Set { board_id, key, value } => {
                 edit(session, board_id, key_edit(key, Some(value))).await
@@ -182,6 +205,7 @@ async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<(
     let board = session.prepare_to_read(board_id).await?;
     let mut printed = None;
     loop {
+        anyhow::ensure!(!board.status()?.is_purged, Error::Purged);
         let current = Value::Object(shown(session, &board)?);
         if printed.as_ref() != Some(&current) {
             // A reader that stops reading must hold up neither the device nor an interrupt.
@@ -201,7 +225,8 @@ async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<(
 
 fn export(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let board = session.client.open_board(board_id)?;
-    let postponed = session.client.postponed(board_id)?;
+    let (postponed, status) = (session.client.postponed(board_id)?, board.status()?);
+    anyhow::ensure!(!status.is_purged || status.has_work(), Error::Purged);
     let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
     if entries.is_empty() && board.status()?.refused > 0 {
         output::note("note: refused edits may show only once `sync` has read the board");

@@ -1,7 +1,7 @@
-//! Making, naming and listing a group's boards.
+//! Making, naming, listing and ending a group's boards.
 
 use serde_json::json;
-use tessellate_sdk::{BoardId, Error, Group, GroupId};
+use tessellate_sdk::{BoardId, BoardKey, Error, Group, GroupId};
 
 use super::session::{Session, drain, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
@@ -16,14 +16,35 @@ pub async fn rename(session: &Session, id: BoardId, title: &str) -> anyhow::Resu
     if id.is_first() {
         return session.commit(id.group, |group| group.set_title(title)).await;
     }
+    edit(session, id, |group, key| {
+        let is_known = session.is_listed(id)? || session.client.board_status(id)?.is_purged;
+        anyhow::ensure!(is_known, "this device knows of no such board");
+        Ok(group.rename_board(key, title)?)
+    })
+    .await
+}
+
+/// Changes what the group's list says of a board, and waits until that is saved.
+pub async fn edit<E: Into<anyhow::Error>>(
+    session: &Session,
+    id: BoardId,
+    change: impl FnOnce(&Group, BoardKey) -> Result<(), E>,
+) -> anyhow::Result<()> {
     let group = session.prepare_list(id.group).await?;
-    anyhow::ensure!(group.boards()?.iter().any(|info| info.id == id), "this device knows of no such board");
     let refused = refused_titles(session, &group)?;
-    group.rename_board(id.key, title)?;
+    change(&group, id.key).map_err(Into::into)?;
     confirm_title(session, &group, refused).await
 }
 
-pub async fn print(session: &Session, group: GroupId, format: Format) -> anyhow::Result<()> {
+pub async fn purge(session: &Session, ids: &[BoardId]) -> anyhow::Result<()> {
+    anyhow::ensure!(ids.iter().all(|id| id.group == ids[0].group), "the boards must be of one group");
+    let group = session.prepare_list(ids[0].group).await?;
+    session.confirm(group.purge_boards(&Vec::from_iter(ids.iter().map(|id| id.key)))?).await?;
+    // Their titles go too.
+    session.confirm(drain(&group)).await
+}
+
+pub async fn print(session: &Session, group: GroupId, format: Format, is_trash: bool) -> anyhow::Result<()> {
     let group = session.client.group(group);
     let synced = async {
         session.confirm_postponed_in(group.id()).await?;
@@ -31,7 +52,8 @@ pub async fn print(session: &Session, group: GroupId, format: Format) -> anyhow:
         session.confirm(drain(&group)).await
     };
     print_own_copy(synced.await, || {
-        let rows = group.boards()?.into_iter().map(|info| {
+        let boards = if is_trash { group.trashed_boards()? } else { group.boards()? };
+        let rows = boards.into_iter().map(|info| {
             json!({ "id": info.id, "title": info.title, "updated": info.updated_unix_s, "unread": info.is_unread })
         });
         format.table(&["id", "updated", "unread", "title"], rows)

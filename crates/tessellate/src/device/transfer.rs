@@ -63,7 +63,7 @@ pub async fn export(
         return synced;
     }
     if synced.as_ref().is_err_and(is_outside) && board.export()? != Update::EMPTY_V1 {
-        output::note("note: this device is not a member, so this is its last copy");
+        output::note("note: this device can no longer read the board, so this is its last copy");
         synced = Ok(());
     }
     print_own_copy(synced, || {

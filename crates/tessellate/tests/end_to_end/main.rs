@@ -40,6 +40,7 @@ mod snapshots;
 mod spaces;
 mod storage_key;
 mod tokens;
+mod trash;
 mod trimming;
 mod unsaved_work;
 mod unsent_edits;

@@ -172,6 +172,16 @@ export function makeCalls(
       await withTitles(space, once, (core) => core.renameBoard(board, title));
       lists.tell(space);
     },
+    setTrashed: async (board: BoardId, space: SpaceId, isTrashed: boolean) => {
+      await lists.find(space, [board]);
+      await withTitles(space, once, (core) => core.setTrashed(board, isTrashed));
+      lists.tell(space);
+    },
+    purgeBoards: async (space: SpaceId, boards: BoardId[]) => {
+      await lists.find(space, boards);
+      await driver.outcome(once((core) => core.purgeBoards(space, boards)));
+      lists.tell(space);
+    },
     keepCurrent: (board: BoardId, isKept: boolean) =>
       stored(() => once((core) => core.keepCurrent(board, isKept))),
     discardRefusedInSpace: (space: SpaceId) => discardRefused(driver.core.boardsWithWork(space), once),

@@ -65,7 +65,8 @@ export interface BoardStatus {
   mayBeSaved: boolean;
   /** The relays have yet to confirm the board itself. */
   creating: boolean;
-  /** An outsider has been removed, or knows that it has not been added. */
+  purged: boolean;
+  /** An outsider has been removed, or knows that it has not been added, or the board is purged. */
   standing: 'writer' | 'viewer' | 'joining' | 'outsider';
 }
 

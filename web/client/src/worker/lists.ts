@@ -57,6 +57,12 @@ export class Lists {
     } while (!this.driver.core.isListSynced(space));
   }
 
+  /** Syncs the list if it lacks one of the boards, since the device may be new. */
+  async find(space: SpaceId, boards: BoardId[]): Promise<void> {
+    await this.follow(space);
+    if (!this.driver.act((core) => boards.every((board) => core.knowsBoard(board)))) await this.sync(space);
+  }
+
   /** Resolves once the boards' work so far is saved. */
   async flush(boards: BoardId[]): Promise<void> {
     const wait = new Wait(boards);

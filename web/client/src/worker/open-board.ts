@@ -241,7 +241,7 @@ export class OpenBoard {
   /** Syncs first, since the device may never have read the board, or not lately. Refused edits that the core cannot read follow it. */
   async export(acceptsOwnCopy: boolean): Promise<[board: Uint8Array, ...unreadable: Uint8Array[]]> {
     const isSynced = await this.readNow(!acceptsOwnCopy);
-    const { claimed, creating, standing } = this.status();
+    const { claimed, creating, standing, purged } = this.status();
     const mayRead = (standing === 'writer' || standing === 'viewer') && !creating && !isOffline(this.driver);
     if (mayRead && !acceptsOwnCopy && (!isSynced || claimed))
       throw new TessellateError(
@@ -253,7 +253,7 @@ export class OpenBoard {
     this.noteSeen();
     if (update.length <= EMPTY_UPDATE_BYTES && unreadable.length === 0 && !isSynced && !creating)
       throw new TessellateError(
-        standing === 'outsider' ? 'not-member' : 'unavailable',
+        purged ? 'purged' : standing === 'outsider' ? 'not-member' : 'unavailable',
         'this device has no copy of the board, and cannot read it now',
       );
     return [update, ...unreadable];
@@ -615,6 +615,7 @@ export class OpenBoard {
       claimed,
       writable: standing === 'writer',
       outsider: standing === 'outsider',
+      purged: status.purged,
       saveState,
       mayBeSaved,
       borrows: !!view.borrowed,

@@ -143,6 +143,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.watched.contains(&id.group)
             && self.core.epoch(id.group).is_some()
             && !self.outbox.light.contains(&id)
+            && !self.is_purged(id)
             && (!self.boards.contains_key(&id) || self.news.needs_reading(id))
     }
 

@@ -64,12 +64,26 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// The first board has the group's title, which takes a change.
     pub fn rename_board(&mut self, id: BoardId, title: &str) -> Result<EditId, Error> {
-        let group = id.group;
         self.check_writable(id)?;
         check_title(title)?;
         if !is_listable(id.key) {
             return Err(invalid("this board has no title of its own".into()));
         }
+        let context = &mut self.core.context;
+        let (client, today) = (context.rng.random(), context.calendar.best_guess());
+        let edit = self.edit_index(id, |writer, index, held| {
+            Some(writer.write(index, client, (id.key, held), title, today))
+        })?;
+        Ok(edit.expect("a title takes an edit"))
+    }
+
+    /// `change` alters what the index says of the board, and returns the update for that.
+    pub(super) fn edit_index(
+        &mut self,
+        id: BoardId,
+        change: impl FnOnce(&mut TitleWriter, &BoardState, &mut Title) -> Option<Vec<u8>>,
+    ) -> Result<Option<EditId>, Error> {
+        let group = id.group;
         self.titles(group);
         let state = self.boards.get(&group.index()).and_then(|index| index.state());
         let (Some(state), Some(Index { titles: Some(titles), writer })) =
@@ -77,10 +91,15 @@ impl<S: Store, D: Document> Device<S, D> {
         else {
             return Err(invalid("the group's titles are not loaded yet".into()));
         };
-        let (context, entry) = (&mut self.core.context, (id.key, titles.entry(id.key).or_default()));
-        let update = writer.write(state, context.rng.random(), entry, title, context.calendar.best_guess());
+        let update = change(writer, state, titles.entry(id.key).or_default());
         self.spaces.relisted.insert(group);
-        Ok(self.take_edit(group.index(), update.into(), false))
+        Ok(update.map(|update| self.take_edit(group.index(), update.into(), false)))
+    }
+
+    /// They are read from the index again when they are next needed.
+    pub(in crate::device) fn forget_titles(&mut self, group: GroupId) {
+        self.spaces.indexes.entry(group).and_modify(|index| index.titles = None);
+        self.spaces.relisted.insert(group);
     }
 
     /// No app has a document from which to make those again.
@@ -97,7 +116,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (mut titles, mut updates) = (state.titles(), Vec::new());
         for (key, refused) in self.refused_titles(id.group) {
             let (title, client) = (titles.entry(key).or_default(), self.core.context.rng.random());
-            if title.given_unix_s <= refused.given_unix_s {
+            if refused.is_given() && title.given_unix_s <= refused.given_unix_s {
                 updates.push(TitleWriter::default().write(
                     state,
                     client,
@@ -129,11 +148,12 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn titles(&mut self, group: GroupId) -> Option<&BTreeMap<BoardKey, Title>> {
         self.follow_list(group);
         let state = self.boards.get(&group.index())?.state()?;
-        let read = || state.titles().into_iter().filter(|(key, _)| is_listable(*key)).collect();
+        let is_shown = |key| is_listable(key) && !self.core.context.purged.contains(BoardId { group, key });
+        let read = || state.titles().into_iter().filter(|(key, _)| is_shown(*key)).collect();
         Some(self.spaces.indexes.get_mut(&group)?.titles.get_or_insert_with(read))
     }
 }
 
-fn invalid(reason: String) -> Error {
+pub(super) fn invalid(reason: String) -> Error {
     membership::Error::Invalid(reason).into()
 }

@@ -22,18 +22,30 @@ pub struct BoardInfo {
     /// It is closed, and has another device's edit that the app has not seen.
     pub is_unread: bool,
     pub is_kept_current: bool,
+    /// When it was put in the trash, by the word of whoever did that. `None` unless it is there.
+    pub trashed_unix_s: Option<u64>,
 }
 
 impl<S: Store, D: Document> Device<S, D> {
     /// The group's boards as far as the device knows, from the first on in the order of their ids. It
     /// [follows the list](Device::follow_list) from now on, and [`Event::Listed`] says when that changes.
     pub fn boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
+        self.all_boards(group).into_iter().filter(|info| info.trashed_unix_s.is_none()).collect()
+    }
+
+    /// The same with those in the trash.
+    pub fn all_boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
         self.follow_list(group);
         let Some(first) = self.first_board(group) else { return Vec::new() };
         let today = self.core.context.calendar.best_guess();
         let titles = self.titles(group).into_iter().flatten();
-        let mut titles: BTreeMap<BoardId, (String, u64)> = titles
-            .map(|(key, it)| (BoardId { group, key: *key }, (it.text.clone(), it.given_unix_s.min(today))))
+        let mut titles: BTreeMap<BoardId, (String, u64, Option<u64>)> = titles
+            .map(|(key, it)| {
+                (
+                    BoardId { group, key: *key },
+                    (it.text.clone(), it.given_unix_s.min(today), it.trashed_unix_s),
+                )
+            })
             .collect();
         let rows = &self.core.context.rows;
         let mut refused = self.refused_titles(group);
@@ -42,20 +54,23 @@ impl<S: Store, D: Document> Device<S, D> {
         for &id in
             BTreeSet::from_iter(listed.keys().chain(&touched)).into_iter().filter(|id| is_listable(id.key))
         {
+            if self.is_purged(id) {
+                continue;
+            }
             if touched.contains(&id) || listed[&id].is_proven {
                 let refused = refused.remove(&id.key).unwrap_or_default();
-                titles.entry(id).or_insert((refused.text, refused.given_unix_s.min(today)));
+                titles.entry(id).or_insert((refused.text, refused.given_unix_s.min(today), None));
             } else if !titles.contains_key(&id) && self.is_index_synced(group) {
                 self.seek_proof(id);
             }
         }
-        let further = titles.into_iter().map(|(id, (title, titled_unix_s))| {
+        let further = titles.into_iter().map(|(id, (title, titled_unix_s, trashed_unix_s))| {
             let listed = listed.get(&id).copied().unwrap_or_default();
             let mut info = self.describe(id, title, listed, with_news.contains(&id), !touched.contains(&id));
             if info.updated_unix_s == 0 {
                 info.updated_unix_s = titled_unix_s;
             }
-            info
+            BoardInfo { trashed_unix_s: trashed_unix_s.map(|unix_s| unix_s.min(today)), ..info }
         });
         [first].into_iter().chain(further).collect()
     }
@@ -117,7 +132,8 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The index has merged edits, or a closed board has been found to have news.
     pub(in crate::device) fn relist(&mut self, id: BoardId) {
         if id.key == BoardKey::INDEX {
-            self.spaces.indexes.entry(id.group).and_modify(|index| index.titles = None);
+            self.forget_titles(id.group);
+            self.core.context.purged.clean_indexes.remove(&id.group);
         }
         self.ask_for_date(id);
         self.spaces.relisted.insert(id.group);
@@ -179,6 +195,7 @@ impl<S: Store, D: Document> Device<S, D> {
             updated_unix_s: listed.edited_unix_s,
             is_unread: is_unread && self.shown_board(id).is_none(),
             is_kept_current: listed.is_kept_current,
+            trashed_unix_s: None,
         }
     }
 }

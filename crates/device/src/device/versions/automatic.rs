@@ -46,7 +46,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let turn = Hash::of("tessellate version turn", &(context.stream, next_s)).0[0];
         board.version_due_s = next_s + u64::from(turn) * SPREAD_S / 256;
         if date >= due_s
-            && self.core.standing(id.group) == Standing::Writer
+            && self.core.standing_on(id) == Standing::Writer
             && let Some(copy) = copy.or_else(|| self.copy_board(id))
         {
             _ = self
@@ -106,7 +106,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn date_for_thinning(&self, id: BoardId) -> Option<u64> {
-        self.core.context.calendar.date().filter(|_| self.core.standing(id.group) == Standing::Writer)
+        self.core.context.calendar.date().filter(|_| self.core.standing_on(id) == Standing::Writer)
     }
 
     fn thin_versions(&mut self, id: BoardId) {

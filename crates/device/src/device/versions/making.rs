@@ -158,7 +158,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             return;
         };
-        match (self.core.standing(id.group), self.outbox.upload(topic)) {
+        match (self.core.standing_on(id), self.outbox.upload(topic)) {
             (Standing::Reader | Standing::Out, _) if entry.name.is_some() => {
                 return self.outbox.set_versions_aside(
                     &mut self.core,

@@ -17,7 +17,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// It takes a new blob, since other writers end the unfinished version of a user who may not write.
     pub(super) fn resume_version(&mut self, id: BoardId, blob: BlobId) {
-        if self.core.standing(id.group) != Standing::Writer {
+        if self.core.standing_on(id) != Standing::Writer {
             return;
         }
         let mut change = self.outbox.refused_version(&self.core.context.rows, id, blob);

@@ -136,9 +136,7 @@ impl<S: Store> Owner<S> {
             Note::Board(Holding { topic, epoch, heads }) => {
                 let epoch = epoch.map_or(1, |epoch| epoch + 1);
                 if let Topic::Board(board) = topic
-                    && let Some(standing) = self.shared.peek(&topic, |state, _| state.group.standing)
-                    && standing.last_revocation >= epoch
-                    && !standing.is_deleted
+                    && self.shared.peek(&topic, |it, _| it.group.last_revocation() >= epoch && !it.is_gone())
                 {
                     self.append_fence(Fence { board, epoch, heads });
                 }

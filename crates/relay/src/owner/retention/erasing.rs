@@ -59,7 +59,7 @@ fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Op
     topics.next()
 }
 
-fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {
+pub(super) fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {
     for table in [Table::Snapshots, Table::Proposed, Table::Authors] {
         table.delete(&mut shared.store, &board.to_bytes());
     }

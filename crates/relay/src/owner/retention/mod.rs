@@ -16,6 +16,7 @@ pub mod lift_questions;
 mod objections;
 mod orphans;
 mod presented;
+pub mod purging;
 pub mod quota;
 pub mod reserve;
 pub mod reserve_share;

@@ -269,6 +269,7 @@ impl<S: Store> Shared<S> {
 
     pub(in crate::owner) fn is_released(&self, topic: &Topic) -> bool {
         matches!(topic, Topic::Blob(..)) && self.store.get(&Table::Released.key(&topic.key())).is_some()
+            || topic.board().is_some_and(|board| crate::epochs::is_purged(&self.store, board))
     }
 
     pub(in crate::owner) fn release_blob(&mut self, board: BoardId, blob: BlobId) {

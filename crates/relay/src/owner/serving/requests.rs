@@ -102,6 +102,7 @@ impl<S: Store> Owner<S> {
                 if self.shared.epochs.is_suspended(group, caller.device) {
                     return Err(SUSPENDED);
                 }
+                self.shared.check_unpurged(topic)?;
                 let is_sure = self.shared.with_epochs(|epochs, host| epochs.knows_readers(host, group));
                 if is_sure { Ok(()) } else { Err(Refusal::Later { retry_ms: 200 }) }
             }
@@ -367,6 +368,7 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Later { retry_ms: 50 });
         }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
+        self.shared.check_unpurged(topic)?;
         if matches!(topic, Topic::Blob(..)) && self.shared.topic(&topic).is_released {
             return Err(Refusal::Gone);
         }

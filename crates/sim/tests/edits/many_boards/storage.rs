@@ -1,11 +1,14 @@
 //! A group's boards share its limits, and each has its own snapshots.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
+use tessellate_sim::{Dev, Message, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::{Interest, Request, ToDevice};
+use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::limits::MAX_BOARDS;
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::{BoardId, BoardKey, Refusal, Topic};
@@ -77,6 +80,43 @@ fn a_group_gets_10000_boards_and_no_more_whatever_a_liar_makes_up() {
     assert_eq!(boards.map(|board| is_taken(&mut world, ann, board, 10)), [true, false, true]);
     assert!(is_taken(&mut world, ann, BoardId { group, key: BoardKey::INDEX }, 10));
     assert_eq!(refusals.get(), 1);
+}
+
+#[test]
+fn purged_boards_free_their_places_and_do_not_make_the_roster_grow() {
+    let mut world = World::new(3);
+    world.device_config.watch_closed_boards = false;
+    let (([ann], group), most) = (team(&mut world), MAX_BOARDS as usize);
+    scribble_on(&mut world, ann, group, 1..most + 1);
+    assert!(!is_taken(&mut world, ann, nth_board(group, most + 1), 10));
+    let welcome_bytes = |world: &mut World| {
+        let bytes = Rc::new(Cell::new(0));
+        let latest = bytes.clone();
+        world.watch(move |packet| {
+            if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Welcome { seating, .. }, .. }) =
+                &packet.message
+            {
+                latest.set(seating.welcome.len());
+            }
+        });
+        let phone = world.link_device(ann);
+        world.run_until("it has joined", |world| world.is_member(phone, group));
+        (phone, bytes.get())
+    };
+    let ((_, before), began) = (welcome_bytes(&mut world), world.now());
+    let keys = Vec::from_iter((1..most).map(|number| nth_board(group, number).key));
+    let change = world.act(ann, |core| core.with_membership(|it, host| it.purge_boards(host, group, &keys)));
+    world.await_outcome(ann, change.unwrap()).unwrap();
+    let committed = world.now() - began;
+    world.run_until("the last is erased", |world| {
+        records_at(world, relay(0), nth_board(group, most - 1)).is_empty()
+    });
+    println!("committed in {committed:?}, erased in {:?}", world.now() - began);
+    let boards = [1, most, most + 1].map(|number| nth_board(group, number));
+    assert_eq!(boards.map(|board| is_taken(&mut world, ann, board, 10)), [false, true, true]);
+    let (phone, after) = welcome_bytes(&mut world);
+    assert!(after < before + 3_000, "a Welcome has grown from {before} to {after} bytes");
+    assert_eq!(boards.map(|board| world.device(phone).is_purged(board)), [true, false, false]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod kept_current;
 mod lists;
 mod members;
 mod news;
+mod trash;
 
 use std::collections::BTreeSet;
 

@@ -285,9 +285,9 @@ pub fn as_unconfirmed(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-/// Whether the device is not in the group, or can never be. Its own copy is then all that it will get.
+/// Whether the device is not in the group, or can never be, or the board is purged. Its own copy is then all that it will get.
 pub fn is_outside(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::NotMember | Error::TurnedDown(_)))
+    matches!(error.downcast_ref(), Some(Error::NotMember | Error::Purged | Error::TurnedDown(_)))
 }
 
 /// [`print_unless_failed`] for a command that only reads, which a new token would let finish.

@@ -1,0 +1,86 @@
+//! The trash, which is a mark in a group's index, and asking for a purge.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use tessellate_group::can_be_purged;
+use tessellate_wire::{BoardId, BoardKey, GroupId};
+
+use super::index::{invalid, is_listable};
+use super::{BoardInfo, Device};
+use crate::document::Title;
+use crate::membership::ChangeId;
+use crate::reading::listed::Listed;
+use crate::reading::news::is_untouched;
+use crate::{Document, EditId, Error, Store};
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Those that [`Device::boards`] leaves out, since they are in the trash.
+    pub fn trashed_boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
+        self.all_boards(group).into_iter().filter(|info| info.trashed_unix_s.is_some()).collect()
+    }
+
+    /// Puts a further board in the trash, or takes it out. Only the list changes. `None` if that takes no edit.
+    pub fn set_trashed(&mut self, id: BoardId, is_trashed: bool) -> Result<Option<EditId>, Error> {
+        self.check_writable(id)?;
+        if !is_listable(id.key) {
+            return Err(invalid(
+                "only a listed board other than the group's first can be in the trash".into(),
+            ));
+        }
+        self.check_known(id)?;
+        let context = &mut self.core.context;
+        let (client, today) = (context.rng.random(), context.calendar.best_guess());
+        self.edit_index(id, |writer, index, title| match is_trashed {
+            true => Some(writer.trash(index, client, (id.key, title), today)),
+            false => title.untrash(),
+        })
+    }
+
+    /// For an admin. Ends further boards for good, in the trash or not. Those that are purged already are passed over.
+    pub fn purge_boards(&mut self, group: GroupId, keys: &[BoardKey]) -> Result<ChangeId, Error> {
+        self.check_writable(group.index())?;
+        if !self.is_admin_of(group) {
+            return Err(Error::NotAdmin);
+        } else if !keys.iter().copied().all(can_be_purged) {
+            return Err(invalid("a group's first board cannot be purged; delete the group instead".into()));
+        }
+        let mut keys = BTreeSet::from_iter(keys.iter().copied());
+        keys.retain(|key| !self.is_purged(BoardId { group, key: *key }));
+        keys.iter().try_for_each(|key| self.check_known(BoardId { group, key: *key }))?;
+        Ok(self.core.membership.purge_boards(&mut self.core.context, group, &Vec::from_iter(keys))?)
+    }
+
+    /// A title is content too, and a renaming may cross the purge. So any admin that has the index erases them.
+    pub(in crate::device) fn erase_purged_titles(&mut self, id: BoardId) {
+        let purged = &self.core.context.purged;
+        if id.key != BoardKey::INDEX
+            || !purged.has_any_in(id.group)
+            || purged.clean_indexes.contains(&id.group)
+            || !self.is_admin_of(id.group)
+        {
+            return;
+        }
+        let Some(index) = self.boards.get(&id).filter(|it| it.is_synced()).and_then(|it| it.state()) else {
+            return;
+        };
+        let titles =
+            index.titles().into_iter().filter(|(key, _)| purged.contains(BoardId { key: *key, ..id }));
+        let erasing = Title::erasing(titles.map(|(_, title)| title));
+        self.core.context.purged.clean_indexes.insert(id.group);
+        erasing.into_iter().for_each(|update| _ = self.take_edit(id, update.into(), false));
+    }
+
+    /// Whether the device has evidence that there is such a board, or was one.
+    pub fn knows_board(&mut self, id: BoardId) -> bool {
+        let is_titled = self.titles(id.group).is_some_and(|titles| titles.contains_key(&id.key));
+        let rows = &self.core.context.rows;
+        // Nothing proves that a subdocument's board exists, short of reading it.
+        let is_listed = || Listed::load(rows, id).is_some_and(|it| it.is_proven || !is_listable(id.key));
+        id.is_first() || is_titled || self.is_purged(id) || is_listed() || !is_untouched(rows, id)
+    }
+
+    fn check_known(&mut self, id: BoardId) -> Result<(), Error> {
+        if self.knows_board(id) { Ok(()) } else { Err(Error::NoSuchBoard) }
+    }
+}
