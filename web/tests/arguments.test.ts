@@ -28,7 +28,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       id: [1, [undefined, null, NaN, -1, 1.5, '1', {}]],
       bytes: [new Uint8Array(1), [undefined, null, 7, 'words', [1], {}]],
       name: [{}, [null, 'other', 7, [], { name: 7 }]],
-      open: [{}, [undefined, federation, {}, ...['name', 'token', 'linkCode', 'recoveryKey'].map((key) => ({ federation, [key]: 7 }))]],
+      open: [{}, [undefined, federation, {}, ...['name', 'token', 'linkCode', 'recoveryKey', 'signIn', 'create'].map((key) => ({ federation, [key]: 7 }))]],
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],
       terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
@@ -43,7 +43,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       [client, Tessellate.prototype, {
         createBoard: ['text'], createSpace: ['text'], join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
         revokedWith: ['text', 'revoking'], nextRecoveryKey: ['text'], replaceRecoveryKey: ['text', 'text'], resumeRecovery: ['text'],
-        signOut: ['signingOut'],
+        signOut: ['signingOut'], wrapRecoveryKey: ['bytes'],
       }],
       [board, Object.getPrototypeOf(Board.prototype), {
         add: ['texts', 'role'], remove: ['text', 'removing'], setRole: ['text', 'role'], rename: ['text'], setName: ['text'],
@@ -53,7 +53,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
         rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes', 'adding'], attachmentStream: ['text', 'range'], attachment: ['text'], removeAttachment: ['text'],
         saveVersion: ['text'], extendVersion: ['text', 'update', 'text'], version: ['text'], restoreVersion: ['text'], openVersion: ['text'], deleteVersion: ['text'],
       }],
-      [client.space(board.id), Space.prototype, { createBoard: ['text'] }],
+      [client.space(board.id), Space.prototype, { createBoard: ['text'], purge: ['texts'] }],
     ];
     const state = () => JSON.stringify([client.boards, client.changes]);
     const before = state();

@@ -149,14 +149,39 @@ test('a recovery key that has opened all it can is not asked for again', async (
   const { page } = await newBrowser(world);
   await signIn(page, 'Hal', lost.key);
   await sees(page, 'Board of Hal');
-  await sees(page, 'Waiting to be let in');
+  await sees(page, 'Board of Gus');
   await page.getByText('Your recovery key is opening your boards').waitFor({ state: 'detached' });
   await page.reload();
-  await sees(page, 'Waiting to be let in');
+  await sees(page, 'Board of Gus');
   // The device answers in order, so it has said by now whether it needs the key.
   await button(page, 'Your devices').click();
   await page.getByLabel('Name of this device').waitFor();
   assert.equal(await page.getByLabel('Recovery key again').count(), 0);
-  admin.line.mend();
-  await sees(page, 'Board of Gus');
+});
+
+test('a passkey and its link sign a user in once the browser’s data is gone', async () => {
+  const { page } = await newBrowser(world);
+  const site = page.url().replace('127.0.0.1', 'localhost');
+  const session = await page.context().newCDPSession(page);
+  await session.send('WebAuthn.enable');
+  await session.send('WebAuthn.addVirtualAuthenticator', {
+    options: { protocol: 'ctap2', transport: 'internal', hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true },
+  });
+  await page.goto(site);
+  await page.getByLabel('Your name').fill('Jo');
+  await button(page, 'Start').click();
+  await page.getByText('Passkey', { exact: true }).click();
+  await button(page, 'Add a passkey').click();
+  const link = await page.getByLabel('Sign-in link').inputValue();
+  await button(page, 'Continue').click();
+  await page.getByLabel('Title of a new board').fill('Board of Jo');
+  await button(page, 'New board').click();
+  await isSaved(page);
+
+  await page.goto('about:blank');
+  await session.send('Storage.clearDataForOrigin', { origin: new URL(site).origin, storageTypes: 'all' });
+  await page.goto(link);
+  await page.getByLabel('Your name').fill('Jo');
+  await button(page, 'Sign in with your passkey').click();
+  await sees(page, 'Board of Jo');
 });

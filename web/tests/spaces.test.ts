@@ -3,6 +3,7 @@
 import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
 
+import type { TessellateError } from 'tessellate-sync';
 import type * as Y from 'yjs';
 
 import { type User, buildHarness, createBoard, invite, newUser, save, shows } from './support/harness.js';
@@ -125,6 +126,42 @@ test('after one dismissal, late work on any board is refused, and the space can 
   await bo.page.evaluate((space) => client.space(space).clear(), space);
   await lists(bo, space, []);
   assert.equal((await ada.page.evaluate((space) => client.space(space).sync(), space)).length, 3);
+});
+
+test('a board comes back from the trash, and work that crosses its purge can be exported', async () => {
+  const { ada, bo, space, plan, notes } = await team();
+  await bo.page.evaluate((plan) => client.board(plan).trash(), plan);
+  await lists(ada, space, ['Notes', 'Team']);
+  const trashed = (id: string) => client.space(id).trashed.map(({ title, trashedAt }) => [title, !!trashedAt]);
+  assert.deepEqual(await ada.page.evaluate(trashed, space), [['Plan', true]]);
+  await ada.page.evaluate((plan) => client.board(plan).untrash(), plan);
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+  await bo.page.evaluate((plan) => lib.open(plan), plan);
+  await shows(bo.page, { title: 'Plan' });
+
+  const purge = ({ page }: User, boards: string[]) =>
+    page.evaluate(
+      ({ space, boards }) => client.space(space).purge(boards).then(() => 'done', (error: TessellateError) => error.code),
+      { space, boards },
+    );
+  assert.equal(await purge(bo, [plan]), 'not-allowed');
+  assert.equal(await purge(ada, [notes, space]), 'invalid');
+  assert.equal(await purge(ada, [notes, `${plan.slice(0, -8)}00000000`]), 'not-found');
+  bo.line.cut();
+  await bo.page.evaluate(() => void map.set('late', 'edit'));
+  await ada.page.evaluate(() => provider.board.purge());
+  assert.equal(await purge(ada, [plan]), 'done');
+  await becomes(ada.page, () => provider.access, 'deleted');
+  await assert.rejects(ada.page.evaluate(() => provider.board.untrash()), /purged/);
+  bo.line.mend();
+  await becomes(bo.page, () => [provider.access, provider.saveState], ['deleted', 'refused']);
+  await lists(bo, space, ['Notes*', 'Team']);
+  const exported = await bo.page.evaluate(async () => {
+    const doc = new lib.Y.Doc();
+    lib.Y.applyUpdate(doc, await provider.board.export());
+    return doc.getMap('board').toJSON();
+  });
+  assert.deepEqual(exported, { title: 'Plan', late: 'edit' });
 });
 
 test('subdocuments sync once they are loaded, at any depth, and `whenSaved` covers them', async () => {

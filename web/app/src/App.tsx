@@ -15,8 +15,8 @@ const BoardPage = lazy(() =>
   import('./board/BoardPage').catch((error: unknown) => ({ default: () => <Failure error={error} /> })),
 );
 
-export function App({ federation, resumed }: { federation: string; resumed: Session | undefined }) {
-  const [session, setSession] = useState(resumed);
+export function App({ federation, resumed }: { federation: string; resumed: Session | 'cleared' | undefined }) {
+  const [session, setSession] = useState(resumed === 'cleared' ? undefined : resumed);
   // A board stays open, whatever the address says, until its work is on the disk or the user gives that up.
   const [unstored, setUnstored] = useState<BoardId>();
   const [hash, heldHash] = [useHash(), unstored && `#/board/${unstored}`];
@@ -24,18 +24,19 @@ export function App({ federation, resumed }: { federation: string; resumed: Sess
   const stopped = useStopped(session?.client);
   useKeptJoins(session, screen === 'join' ? argument : '');
   if (!session || stopped) {
-    const wasCleared = !!stopped && stopped.code !== 'signed-out';
+    const wasCleared = stopped ? stopped.code !== 'signed-out' : resumed === 'cleared';
     return (
       <Welcome
         federation={federation}
         isInvited={screen === 'join'}
+        signInLink={screen === 'sign-in' ? argument : undefined}
         wasCleared={wasCleared}
         onStart={setSession}
       />
     );
   }
   const { client } = session;
-  if (client.recoveryKey) return <RecoveryKey client={client} onKept={() => setSession({ ...session })} />;
+  if (client.recoveryKey) return <RecoveryKey session={session} onKept={() => setSession({ ...session })} />;
   return (
     <>
       {screen === 'join' ? (

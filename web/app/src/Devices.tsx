@@ -6,16 +6,18 @@ import { useEndingLinks } from './ending-links';
 import { useAction, useAnswer } from './hooks';
 import { OnlyCopies, useOnlyCopies } from './OnlyCopies';
 import { Confirm, Copyable, Dialog, NameField, Problem } from './parts';
+import { AddPasskey } from './Passkey';
 import { ReplaceKey } from './RecoveryKey';
-import { signOut } from './session';
+import { type Session, signOut } from './session';
 import { count, dateOf } from './words';
 
-export function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
+export function Devices({ session, onClose }: { session: Session; onClose: () => void }) {
+  const { client } = session;
   const read = useCallback(() => readDevices(client), [client]);
   const devices = useAnswer(client, 'devices', read) ?? [];
   const readPersistent = useCallback(() => client.persistent, [client]);
   const mayBeCleared = useAnswer(client, 'devices', readPersistent) === false;
-  const links = useEndingLinks(client, 'member');
+  const links = useEndingLinks(client);
   const { run, isWaiting, error } = useAction();
   const asking = useAsking(client);
   const [code, setCode] = useState<{ secret: string; id: string | undefined }>();
@@ -93,6 +95,7 @@ export function Devices({ client, onClose }: { client: Tessellate; onClose: () =
         </small>
       )}
       <ReplaceKey client={client} />
+      <AddPasskey session={session} />
       <SignOut client={client} />
     </Dialog>
   );

@@ -87,7 +87,7 @@ export function Home({ session }: { session: Session }) {
           ))}
         </div>
       </main>
-      {showsDevices && <Devices client={client} onClose={() => setShowsDevices(false)} />}
+      {showsDevices && <Devices session={session} onClose={() => setShowsDevices(false)} />}
     </>
   );
 }

@@ -4,19 +4,21 @@ import type { Recovery, Tessellate } from 'tessellate-sync';
 import { useEndingLinks } from './ending-links';
 import { useAction, useAnswer, useBoards } from './hooks';
 import { Copyable, Notice, Problem } from './parts';
+import { AddPasskey } from './Passkey';
+import type { Session } from './session';
 import { useStanding } from './Standing';
 
 /** Shown at every start until the user says that the key is kept. */
-export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: () => void }) {
+export function RecoveryKey({ session, onKept }: { session: Session; onKept: () => void }) {
+  const { client } = session;
   const { run, error } = useAction();
   return (
     <Notice title="Keep your recovery key">
       <p>
-        Only this browser can open your boards. If its data is ever cleared, this key gets them back: at once
-        where you are an admin, and elsewhere when another member is online. Put it somewhere safe, such as a
-        password manager: once you continue, it cannot be shown again.
+        Only this browser can open your boards. This key opens them in another, or here if the browser’s data is ever cleared. Put it somewhere safe, such as a password manager: once you continue, it cannot be shown again.
       </p>
       <Copyable label="Recovery key" text={client.recoveryKey ?? ''} />
+      <AddPasskey session={session} />
       <Problem>{error}</Problem>
       <button className="primary" onClick={() => run(() => client.confirmRecoveryKeyKept().then(onKept))}>
         Continue
@@ -25,7 +27,7 @@ export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: ()
   );
 }
 
-/** The key is never stored, and an admin's board with no other member online opens only with it. */
+/** The key is never stored, and a board with no other member online opens only with it. */
 export function FinishRecovery({ client }: { client: Tessellate }) {
   const [key, setKey] = useState('');
   const recovery = useRecovery(client);
@@ -74,7 +76,7 @@ export function ReplaceKey({ client }: { client: Tessellate }) {
   const [isDone, setDone] = useState(false);
   const { run, isWaiting, error } = useAction();
   const isRecovering = useIsRecovering(client);
-  const links = useEndingLinks(client, 'admin');
+  const links = useEndingLinks(client);
   const replace = async () => {
     await client.replaceRecoveryKey(current.trim(), next);
     setCurrent('');

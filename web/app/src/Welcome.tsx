@@ -2,24 +2,30 @@ import { type SubmitEvent, useState } from 'react';
 
 import { useAction } from './hooks';
 import { Notice, Problem } from './parts';
+import { openSignInLink } from './passkeys';
 import { type Session, startSession } from './session';
 
 interface Props {
   federation: string;
   isInvited: boolean;
+  signInLink: string | undefined;
   /** The browser erased the device while the app was open. */
   wasCleared: boolean;
   onStart: (session: Session) => void;
 }
 
-export function Welcome({ federation, isInvited, wasCleared, onStart }: Props) {
+export function Welcome({ federation, isInvited, signInLink, wasCleared, onStart }: Props) {
   const [name, setName] = useState('');
-  const [secret, setSecret] = useState(wasCleared ? '' : undefined);
+  const [secret, setSecret] = useState(wasCleared && !signInLink ? '' : undefined);
+  const usesPasskey = !!signInLink && secret === undefined;
   const { run, isWaiting, error } = useAction();
 
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    run(() => startSession(federation, name.trim(), secret?.trim()).then(onStart));
+    run(async () => {
+      const how = usesPasskey ? await openSignInLink(signInLink) : secret?.trim();
+      onStart(await startSession(federation, name.trim(), how));
+    });
   };
 
   return (
@@ -58,11 +64,11 @@ export function Welcome({ federation, isInvited, wasCleared, onStart }: Props) {
         )}
         <Problem>{error}</Problem>
         <button className="primary" disabled={isWaiting}>
-          Start
+          {usesPasskey ? 'Sign in with your passkey' : 'Start'}
         </button>
       </form>
       <button className="quiet" onClick={() => setSecret(secret === undefined ? '' : undefined)}>
-        {secret === undefined ? 'I already use Tessellate elsewhere' : 'I am new here'}
+        {secret === undefined ? (signInLink ? 'Use a code or key instead' : 'I already use Tessellate elsewhere') : signInLink ? 'Use your passkey' : 'I am new here'}
       </button>
     </Notice>
   );

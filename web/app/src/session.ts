@@ -1,6 +1,6 @@
 // Who is using this browser.
 
-import { type Options, Tessellate } from 'tessellate-sync';
+import { type Options, type SignIn, Tessellate, TessellateError } from 'tessellate-sync';
 
 import { forgetJoins } from './kept-joins';
 
@@ -12,15 +12,24 @@ export interface Session {
   name: string;
 }
 
-export async function resumeSession(federation: string): Promise<Session | undefined> {
+/** `cleared` if the browser has erased the device, and left the user's name. */
+export async function resumeSession(federation: string): Promise<Session | 'cleared' | undefined> {
   const name = localStorage.getItem(storeName(federation));
-  return name === null ? undefined : startSession(federation, name);
+  if (name === null) return undefined;
+  return open(federation, name, { create: false }).catch((error: unknown) => {
+    if (error instanceof TessellateError && error.code === 'no-device') return 'cleared' as const;
+    throw error;
+  });
 }
 
-/** `secret` is a link code or a recovery key. Without one, a browser with no device gets a new user. */
-export async function startSession(federation: string, name: string, secret = ''): Promise<Session> {
-  const options: Options = { federation, name: storeName(federation) };
-  if (secret) options[secret.includes('recovery') ? 'recoveryKey' : 'linkCode'] = secret;
+/** A text is a link code or a recovery key. Without a secret, a browser with no device gets a new user. */
+export function startSession(federation: string, name: string, secret: string | SignIn = ''): Promise<Session> {
+  if (typeof secret !== 'string') return open(federation, name, { signIn: secret });
+  return open(federation, name, secret ? { [secret.includes('recovery') ? 'recoveryKey' : 'linkCode']: secret } : {});
+}
+
+async function open(federation: string, name: string, how: Partial<Options>): Promise<Session> {
+  const options = { federation, name: storeName(federation), ...how };
   const client = await Tessellate.open(options);
   localStorage.setItem(storeName(federation), name);
   client.on('stopped', () => localStorage.removeItem(storeName(federation)));

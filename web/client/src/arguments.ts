@@ -1,6 +1,9 @@
 // Checks what plain JavaScript passes to the public calls. WebAssembly would make something of almost any value:
 // the id 0 of `NaN`, or a lifetime of one second of `true`. The core checks what the values mean.
 
+import { bytesOf, inOwnRealm } from './bytes.js';
+import type { Options, VaultSecret } from './types.js';
+
 function expect(isRight: boolean, name: string, kind: string): void {
   // The value is left out, since it may be a secret.
   if (!isRight) throw new TypeError(`expected ${kind} for \`${name}\``);
@@ -53,4 +56,23 @@ export function withOwnKey<T extends { storageKey?: Uint8Array }>(options: T): T
     { storageKey: key },
   );
   return { ...options, storageKey: key ? new Uint8Array(key.buffer, key.byteOffset, 32).slice() : undefined };
+}
+
+/** A copy, since the app may wipe its own. The core checks the length. */
+export function ownSecret(given: VaultSecret): Uint8Array {
+  const secret = inOwnRealm(given);
+  expect(ArrayBuffer.isView(secret) || secret instanceof ArrayBuffer, 'secret', '32 random bytes');
+  return new Uint8Array(bytesOf(secret));
+}
+
+/** Checks how `open` may set a device up. */
+export function withOwnSecret(options: Options): Options {
+  const { signIn, create, linkCode, recoveryKey } = options;
+  check.text({}, { linkCode, recoveryKey });
+  check.flag({}, { create });
+  check.options({}, { signIn });
+  if (!signIn) return options;
+  check.text({ vault: signIn.vault });
+  expect(!linkCode && !recoveryKey, 'signIn', 'no `linkCode` or `recoveryKey`');
+  return { ...options, signIn: { vault: signIn.vault, secret: ownSecret(signIn.secret) } };
 }

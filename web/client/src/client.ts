@@ -1,6 +1,6 @@
 import { ObservableV2 } from 'lib0/observable';
 
-import { check, withOwnKey } from './arguments.js';
+import { check, ownSecret, withOwnKey, withOwnSecret } from './arguments.js';
 import { Board } from './board.js';
 import { erase } from './erase.js';
 import { type ErrorCode, TessellateError, errorOf, messageOf } from './errors.js';
@@ -26,6 +26,7 @@ import type {
   Standing,
   StoreOptions,
   UserId,
+  VaultSecret,
 } from './types.js';
 
 /** Only for a host that never answers. A failure ends the wait at once. */
@@ -81,10 +82,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   static open(options: Options): Promise<Tessellate> {
     return new Promise((resolve, reject) => {
       check.options({ options });
-      check.text(
-        { federation: options.federation },
-        { linkCode: options.linkCode, recoveryKey: options.recoveryKey },
-      );
+      check.text({ federation: options.federation });
       check.token({}, { token: options.token });
       let client: Tessellate | undefined;
       const receive = (news: News) => {
@@ -96,7 +94,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
           void tab.close().then(() => reject(errorOf(news)));
         }
       };
-      const tab = new Tab(withOwnKey(options), receive, (error) =>
+      const tab = new Tab(withOwnSecret(withOwnKey(options)), receive, (error) =>
         client ? client.stop(error) : reject(error),
       );
     });
@@ -261,6 +259,17 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     await this.confirmRecoveryKeyKept().catch(() => undefined);
   }
 
+  /**
+   * The recovery key wrapped under a secret, as text that the app's server can keep for {@link Options.signIn}.
+   * Pass the key once {@link recoveryKey} no longer has it.
+   */
+  async wrapRecoveryKey(secret: VaultSecret, key = this.recoveryKey): Promise<string> {
+    const bytes = ownSecret(secret);
+    check.text({}, { key });
+    if (!key) throw new TessellateError('invalid', 'this device no longer has the recovery key, so pass it too');
+    return this.tab.call('wrapRecoveryKey', key, bytes);
+  }
+
   /** Nothing, once the key has opened every board that it can. The others wait for a member. */
   recovery(): Promise<Recovery | undefined> {
     return this.tab.call('recovery');
@@ -369,9 +378,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   private greetHost(): void {
     void this.offerToken();
     for (const id of this.spaces.keys()) this.followList(id);
-    const { linkCode, recoveryKey } = this.tab.options;
+    const { linkCode, recoveryKey, signIn } = this.tab.options;
     // It fails if the key has been replaced, which the device's standing reports if it matters.
     if (recoveryKey && !linkCode) this.resumeRecovery(recoveryKey).catch(() => undefined);
+    if (signIn) this.tab.call('resumeSignIn', signIn).catch(() => undefined);
   }
 
   /** A malformed id fails each of the space's calls too. */

@@ -15,13 +15,14 @@ import type {
   SalvageOptions,
   SalvagedBoard,
   SaveState,
+  SignIn,
   SpaceId,
   UserId,
 } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 7;
+export const PROTOCOL_VERSION = 8;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -154,11 +155,16 @@ export type Request =
   /** The tab has the reply, and will not send that call again. */
   | { type: 'answered'; id: number };
 
+/** Plain JavaScript may give `null`, as from `localStorage`. */
+export function secretOf({ linkCode, recoveryKey, signIn }: Options): Hello['secret'] {
+  return (signIn ?? linkCode ?? recoveryKey) || undefined;
+}
+
 export interface Hello {
   type: 'hello';
   version: number;
-  /** The link code or recovery key of a tab that is still opening. */
-  secret: string | undefined;
+  /** The link code, recovery key or vault of a tab that is still opening. */
+  secret: string | SignIn | undefined;
   keyDigest: string | undefined;
 }
 

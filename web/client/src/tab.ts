@@ -4,7 +4,7 @@ import { check } from './arguments.js';
 import { Candidate } from './candidate.js';
 import { type Failure, TessellateError, errorOf, failureOf, storageCleared } from './errors.js';
 import { type Location, platform, whenAborted } from './platform/index.js';
-import { PROTOCOL_VERSION, digestOf, names } from './protocol.js';
+import { PROTOCOL_VERSION, digestOf, names, secretOf } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
 import type { BoardId, DeviceId, Options, StoreOptions } from './types.js';
 import type { Calls } from './worker/calls.js';
@@ -228,8 +228,7 @@ export class Tab {
   }
 
   private greet(): void {
-    // Plain JavaScript may give `null`, as from `localStorage`.
-    const secret = (!this.device && (this.options.linkCode ?? this.options.recoveryKey)) || undefined;
+    const secret = this.device ? undefined : secretOf(this.options);
     const keyDigest = digestOf(this.options.storageKey);
     const hello: ToHost = { type: 'hello', tab: this.id, version: PROTOCOL_VERSION, secret, keyDigest };
     this.toHost.postMessage(hello);

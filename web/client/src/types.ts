@@ -63,6 +63,10 @@ export interface Options {
   linkCode?: string;
   /** Makes a new device part of an existing user who has lost the others. */
   recoveryKey?: string;
+  /** The same, with the key in a vault. `open` resumes a device of that user, and rejects if it finds another's. */
+  signIn?: SignIn;
+  /** With `false`, `open` makes no new user, and rejects with `no-device` instead. */
+  create?: boolean;
   /**
    * 32 random bytes that encrypt the store. One that is not encrypted yet is rewritten before `open` resolves.
    * From then on `open` rejects with `wrong-key` for any other key or none, and changes nothing.
@@ -72,6 +76,15 @@ export interface Options {
   workerUrl?: string | URL;
   /** The same for `tessellate-sync/core.wasm`. */
   wasmUrl?: string | URL;
+}
+
+/** 32 random bytes that the app's server never sees, such as a passkey's PRF gives. A password will not do. */
+export type VaultSecret = ArrayBuffer | ArrayBufferView;
+
+export interface SignIn {
+  /** From `wrapRecoveryKey`. */
+  vault: string;
+  secret: VaultSecret;
 }
 
 /** What it takes to reach a device's store. */

@@ -27,6 +27,7 @@ impl From<Failure> for JsValue {
 fn code_of(error: &dyn Any) -> Code {
     (error.downcast_ref().map(Error::code))
         .or(error.downcast_ref().map(membership::Error::code))
+        .or(error.downcast_ref().copied().map(membership::VaultError::code))
         .or(error.downcast_ref().copied().and_then(DeviceStanding::code))
         .unwrap_or(if error.is::<StoreError>() { Code::StoreFailed } else { Code::Invalid })
 }

@@ -9,6 +9,7 @@ mod groups;
 mod owning;
 mod pages;
 mod salvage;
+mod signing_in;
 mod spaces;
 mod store;
 mod versions;
@@ -51,6 +52,8 @@ struct Options {
     token: Option<String>,
     link_code: Option<String>,
     recovery_key: Option<String>,
+    sign_in: Option<signing_in::SignIn>,
+    create: Option<bool>,
 }
 
 #[wasm_bindgen]
@@ -82,9 +85,11 @@ impl Core {
         if !is_empty {
             return Ok(Core::of(Device::open(config, store, clock())?));
         }
-        let (enrolment, name, note) = match (options.link_code, options.recovery_key) {
+        let unwrapped = options.sign_in.map(|it| it.key()).transpose()?.map(|key| key.to_string());
+        let (enrolment, name, note) = match (options.link_code, options.recovery_key.or(unwrapped)) {
             (Some(code), _) => (Enrolment::Link(code.parse()?), SECRET_DIGEST, digest(&code)),
             (None, Some(key)) => (Enrolment::Recover(key.parse()?), SECRET_DIGEST, digest(&key)),
+            (None, None) if options.create == Some(false) => return Err(tessellate_device::Error::NotSetUp.into()),
             (None, None) => {
                 let key = RecoveryKey::generate(&mut Rng::from_seed(seed()));
                 (Enrolment::NewUser(key.clone()), UNKEPT_RECOVERY_KEY, key.to_string())

@@ -32,8 +32,8 @@ export const run = (program: string, args: string[], cwd?: string) =>
 
 const launching = () => ({
   executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
-  // No name resolves, so that not even a faulty app reaches another machine.
-  args: ['--disable-gpu', '--disable-quic', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'],
+  // No other name resolves, so that not even a faulty app reaches another machine. Passkeys need a name.
+  args: ['--disable-gpu', '--disable-quic', '--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'],
 });
 
 export interface Visitor {

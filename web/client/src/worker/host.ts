@@ -1,7 +1,7 @@
 // Runs the device for every tab.
 
 import { TessellateError, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
-import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names } from '../protocol.js';
+import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names, secretOf } from '../protocol.js';
 import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { type Calls, makeCalls } from './calls.js';
@@ -182,8 +182,11 @@ export class Host {
       const reason = 'another tab has the device open without a storage key; close that tab first';
       return tab.tell({ type: 'failed', ...failureOf(wrongKey(storageKey ? undefined : reason)) });
     }
-    if (secret !== undefined && !this.core.standsOn(secret)) {
-      return tab.tell({ type: 'failed', ...failureOf(hasDevice()) });
+    try {
+      checkSecret(this.core, secret);
+    } catch (error) {
+      rethrowTrap(error);
+      return tab.tell({ type: 'failed', ...failureOf(error) });
     }
     tab.tell({
       type: 'welcome',
@@ -421,8 +424,15 @@ export class Host {
 
 /** It writes nothing. An `open()` that is refused must not give the store its key, which may be another user's. */
 function checkOpens({ options }: Start & { job: 'host' }, rows: Rows): void {
-  const [core, secret] = [new Core(options, rows, false), options.linkCode ?? options.recoveryKey];
-  const isOthers = !!secret && !core.standsOn(secret);
-  core.free();
-  if (isOthers) throw hasDevice();
+  const core = new Core(options, rows, false);
+  try {
+    checkSecret(core, secretOf(options));
+  } finally {
+    core.free();
+  }
+}
+
+/** Throws unless a tab that opens with this secret may have the device. */
+function checkSecret(core: Core, secret: Hello['secret']): void {
+  if (secret && !(typeof secret === 'string' ? core.standsOn(secret) : core.isSignedIn(secret))) throw hasDevice();
 }

@@ -37,6 +37,7 @@ export type Repeatable = Pick<
   | 'recovery'
   | 'refusedEdits'
   | 'resumeRecovery'
+  | 'resumeSignIn'
   | 'revokedWith'
   | 'savedShare'
   | 'standing'
@@ -44,6 +45,7 @@ export type Repeatable = Pick<
   | 'subdocumentsWithWork'
   | 'version'
   | 'versions'
+  | 'wrapRecoveryKey'
 >;
 
 export interface CallDriver extends Pick<
