@@ -76,6 +76,7 @@ impl<H: Host> Group<'_, H> {
             added_in: None,
             admitted: Vec::new(),
             lacks_welcome: false,
+            purged: Vec::new(),
         });
     }
 }
