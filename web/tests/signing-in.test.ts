@@ -63,7 +63,9 @@ test('a weak or wrong secret and a missing device are errors that leave nothing 
   const password = [...Buffer.from('correct horse battery staple 123')];
   for (const weak of [secret.slice(1), password, secret.map(() => 0)])
     assert.equal(await wrap(ada.page, weak), 'invalid');
-  const [key, others] = await Promise.all([ada, bo].map(({ page }) => page.evaluate(() => client.recoveryKey)));
+  const [key, others] = await Promise.all(
+    [ada, bo].map(({ page }) => page.evaluate(() => client.recoveryKey)),
+  );
   assert.equal(await wrap(ada.page, secret, others), 'invalid');
   await ada.page.evaluate(() => client.published().then(() => client.confirmRecoveryKeyKept()));
   await becomes(ada.page, () => client.recoveryKey, undefined);
@@ -73,6 +75,9 @@ test('a weak or wrong secret and a missing device are errors that leave nothing 
   const page = await openTab(await world.visitor(root));
   assert.equal(await signIn(page, vault, secret.toReversed()), 'wrong-key');
   assert.equal(await signIn(page, vault.slice(0, -2), secret), 'invalid');
-  assert.equal(await page.evaluate(() => lib.start({ create: false }).catch((error: TessellateError) => error.code)), 'no-device');
+  assert.equal(
+    await page.evaluate(() => lib.start({ create: false }).catch((error: TessellateError) => error.code)),
+    'no-device',
+  );
   assert.equal(await signIn(page, vault, secret), ada.id);
 });

@@ -132,7 +132,8 @@ test('a board comes back from the trash, and work that crosses its purge can be 
   const { ada, bo, space, plan, notes } = await team();
   await bo.page.evaluate((plan) => client.board(plan).trash(), plan);
   await lists(ada, space, ['Notes', 'Team']);
-  const trashed = (id: string) => client.space(id).trashed.map(({ title, trashedAt }) => [title, !!trashedAt]);
+  const trashed = (id: string) =>
+    client.space(id).trashed.map(({ title, trashedAt }) => [title, !!trashedAt]);
   assert.deepEqual(await ada.page.evaluate(trashed, space), [['Plan', true]]);
   await ada.page.evaluate((plan) => client.board(plan).untrash(), plan);
   await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
@@ -141,7 +142,14 @@ test('a board comes back from the trash, and work that crosses its purge can be 
 
   const purge = ({ page }: User, boards: string[]) =>
     page.evaluate(
-      ({ space, boards }) => client.space(space).purge(boards).then(() => 'done', (error: TessellateError) => error.code),
+      ({ space, boards }) =>
+        client
+          .space(space)
+          .purge(boards)
+          .then(
+            () => 'done',
+            (error: TessellateError) => error.code,
+          ),
       { space, boards },
     );
   assert.equal(await purge(bo, [plan]), 'not-allowed');
@@ -152,7 +160,10 @@ test('a board comes back from the trash, and work that crosses its purge can be 
   await ada.page.evaluate(() => provider.board.purge());
   assert.equal(await purge(ada, [plan]), 'done');
   await becomes(ada.page, () => provider.access, 'deleted');
-  await assert.rejects(ada.page.evaluate(() => provider.board.untrash()), /purged/);
+  await assert.rejects(
+    ada.page.evaluate(() => provider.board.untrash()),
+    /purged/,
+  );
   bo.line.mend();
   await becomes(bo.page, () => [provider.access, provider.saveState], ['deleted', 'refused']);
   await lists(bo, space, ['Notes*', 'Team']);

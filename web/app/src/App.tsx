@@ -15,7 +15,13 @@ const BoardPage = lazy(() =>
   import('./board/BoardPage').catch((error: unknown) => ({ default: () => <Failure error={error} /> })),
 );
 
-export function App({ federation, resumed }: { federation: string; resumed: Session | 'cleared' | undefined }) {
+export function App({
+  federation,
+  resumed,
+}: {
+  federation: string;
+  resumed: Session | 'cleared' | undefined;
+}) {
   const [session, setSession] = useState(resumed === 'cleared' ? undefined : resumed);
   // A board stays open, whatever the address says, until its work is on the disk or the user gives that up.
   const [unstored, setUnstored] = useState<BoardId>();

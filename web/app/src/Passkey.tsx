@@ -33,7 +33,10 @@ export function AddPasskey({ session: { client, name } }: { session: Session }) 
               onChange={(event) => setKey(event.target.value)}
             />
           )}
-          <button disabled={isWaiting} onClick={() => run(() => makeSignInLink(client, name, key.trim()).then(setLink))}>
+          <button
+            disabled={isWaiting}
+            onClick={() => run(() => makeSignInLink(client, name, key.trim()).then(setLink))}
+          >
             Add a passkey
           </button>
         </div>

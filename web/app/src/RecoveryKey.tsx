@@ -15,7 +15,9 @@ export function RecoveryKey({ session, onKept }: { session: Session; onKept: () 
   return (
     <Notice title="Keep your recovery key">
       <p>
-        Only this browser can open your boards. This key opens them in another, or here if the browser’s data is ever cleared. Put it somewhere safe, such as a password manager: once you continue, it cannot be shown again.
+        Only this browser can open your boards. This key opens them in another, or here if the browser’s data
+        is ever cleared. Put it somewhere safe, such as a password manager: once you continue, it cannot be
+        shown again.
       </p>
       <Copyable label="Recovery key" text={client.recoveryKey ?? ''} />
       <AddPasskey session={session} />

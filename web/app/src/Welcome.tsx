@@ -68,7 +68,13 @@ export function Welcome({ federation, isInvited, signInLink, wasCleared, onStart
         </button>
       </form>
       <button className="quiet" onClick={() => setSecret(secret === undefined ? '' : undefined)}>
-        {secret === undefined ? (signInLink ? 'Use a code or key instead' : 'I already use Tessellate elsewhere') : signInLink ? 'Use your passkey' : 'I am new here'}
+        {secret === undefined
+          ? signInLink
+            ? 'Use a code or key instead'
+            : 'I already use Tessellate elsewhere'
+          : signInLink
+            ? 'Use your passkey'
+            : 'I am new here'}
       </button>
     </Notice>
   );

@@ -23,9 +23,17 @@ export async function resumeSession(federation: string): Promise<Session | 'clea
 }
 
 /** A text is a link code or a recovery key. Without a secret, a browser with no device gets a new user. */
-export function startSession(federation: string, name: string, secret: string | SignIn = ''): Promise<Session> {
+export function startSession(
+  federation: string,
+  name: string,
+  secret: string | SignIn = '',
+): Promise<Session> {
   if (typeof secret !== 'string') return open(federation, name, { signIn: secret });
-  return open(federation, name, secret ? { [secret.includes('recovery') ? 'recoveryKey' : 'linkCode']: secret } : {});
+  return open(
+    federation,
+    name,
+    secret ? { [secret.includes('recovery') ? 'recoveryKey' : 'linkCode']: secret } : {},
+  );
 }
 
 async function open(federation: string, name: string, how: Partial<Options>): Promise<Session> {

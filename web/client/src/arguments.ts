@@ -62,7 +62,7 @@ export function withOwnKey<T extends { storageKey?: Uint8Array }>(options: T): T
 export function ownSecret(given: VaultSecret): Uint8Array {
   const secret = inOwnRealm(given);
   expect(ArrayBuffer.isView(secret) || secret instanceof ArrayBuffer, 'secret', '32 random bytes');
-  return new Uint8Array(bytesOf(secret));
+  return new Uint8Array(bytesOf(secret as VaultSecret));
 }
 
 /** Checks how `open` may set a device up. */

@@ -266,7 +266,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   async wrapRecoveryKey(secret: VaultSecret, key = this.recoveryKey): Promise<string> {
     const bytes = ownSecret(secret);
     check.text({}, { key });
-    if (!key) throw new TessellateError('invalid', 'this device no longer has the recovery key, so pass it too');
+    if (!key)
+      throw new TessellateError('invalid', 'this device no longer has the recovery key, so pass it too');
     return this.tab.call('wrapRecoveryKey', key, bytes);
   }
 

@@ -89,7 +89,8 @@ export function storageCleared(): TessellateError {
 }
 
 export function hasDevice(): TessellateError {
-  const reason = 'there is a device here already; sign it out before using a link code, a recovery key or a vault';
+  const reason =
+    'there is a device here already; sign it out before using a link code, a recovery key or a vault';
   return new TessellateError('has-device', reason);
 }
 

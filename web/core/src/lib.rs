@@ -89,7 +89,9 @@ impl Core {
         let (enrolment, name, note) = match (options.link_code, options.recovery_key.or(unwrapped)) {
             (Some(code), _) => (Enrolment::Link(code.parse()?), SECRET_DIGEST, digest(&code)),
             (None, Some(key)) => (Enrolment::Recover(key.parse()?), SECRET_DIGEST, digest(&key)),
-            (None, None) if options.create == Some(false) => return Err(tessellate_device::Error::NotSetUp.into()),
+            (None, None) if options.create == Some(false) => {
+                return Err(tessellate_device::Error::NotSetUp.into());
+            }
             (None, None) => {
                 let key = RecoveryKey::generate(&mut Rng::from_seed(seed()));
                 (Enrolment::NewUser(key.clone()), UNKEPT_RECOVERY_KEY, key.to_string())

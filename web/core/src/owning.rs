@@ -35,7 +35,8 @@ impl Core {
 
     pub fn offboard(&mut self, user: &str, successor: Option<String>) -> Result<f64> {
         let (user, successor) = (user.parse()?, successor.map(|user| user.parse()).transpose()?);
-        Ok(self.device.with_membership(|membership, host| membership.offboard(host, user, successor))?.0 as f64)
+        Ok(self.device.with_membership(|membership, host| membership.offboard(host, user, successor))?.0
+            as f64)
     }
 
     #[wasm_bindgen(js_name = groupsAwaiting)]

@@ -33,7 +33,11 @@ export const run = (program: string, args: string[], cwd?: string) =>
 const launching = () => ({
   executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
   // No other name resolves, so that not even a faulty app reaches another machine. Passkeys need a name.
-  args: ['--disable-gpu', '--disable-quic', '--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'],
+  args: [
+    '--disable-gpu',
+    '--disable-quic',
+    '--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1',
+  ],
 });
 
 export interface Visitor {

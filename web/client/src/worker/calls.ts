@@ -110,7 +110,8 @@ export function makeCalls(
     replaceRecoveryKey: async (current: string, next: string) => {
       await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },
-    wrapRecoveryKey: (key: string, secret: Uint8Array) => driver.act((core) => core.wrapRecoveryKey(key, secret)),
+    wrapRecoveryKey: (key: string, secret: Uint8Array) =>
+      driver.act((core) => core.wrapRecoveryKey(key, secret)),
     resumeSignIn: (signIn: SignIn) => driver.act((core) => core.resumeSignIn(signIn)),
     resumeRecovery: async (key: string) => {
       driver.act((core) => core.resumeRecovery(key));

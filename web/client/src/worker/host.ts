@@ -434,5 +434,6 @@ function checkOpens({ options }: Start & { job: 'host' }, rows: Rows): void {
 
 /** Throws unless a tab that opens with this secret may have the device. */
 function checkSecret(core: Core, secret: Hello['secret']): void {
-  if (secret && !(typeof secret === 'string' ? core.standsOn(secret) : core.isSignedIn(secret))) throw hasDevice();
+  if (secret && !(typeof secret === 'string' ? core.standsOn(secret) : core.isSignedIn(secret)))
+    throw hasDevice();
 }
