@@ -1,6 +1,7 @@
 //! Writing out the names in one peer's frames.
 
 use tessellate_wire::codec::Fields;
+use tessellate_wire::prefetch::prefetch;
 
 use super::{Edition, MAX_FRAME_BYTES, Mark, NAMES, Named, Word, named_at};
 
@@ -21,6 +22,15 @@ struct Names {
     untold: Vec<u16>,
 }
 
+impl Names {
+    /// Asked for together, those that the frame uses cost one wait for memory.
+    fn prefetch(&self, mut body: Fields) {
+        while let Some(Mark { number, .. }) = body.bytes().and_then(|_| body.value()) {
+            self.by_number.get(usize::from(u16::from_le_bytes(number))).inspect(|named| prefetch(*named));
+        }
+    }
+}
+
 impl Reader {
     /// `None` if the frame is malformed, or uses a name that is not known here.
     pub fn read(&mut self, edition: Edition, mut body: Fields, frame: &mut Vec<u8>) -> Option<()> {
@@ -31,6 +41,7 @@ impl Reader {
         }
         let names = self.editions.iter_mut().flatten().find(|names| is_it(names))?;
         self.given.clear();
+        names.prefetch(Fields(body.0));
         frame.extend_from_slice(body.bytes().filter(|bytes| bytes.len() <= MAX_FRAME_BYTES)?);
         while !body.0.is_empty() {
             let Mark { number, bytes } = body.value()?;

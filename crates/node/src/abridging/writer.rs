@@ -3,28 +3,44 @@
 use std::hash::BuildHasher;
 use std::time::Instant;
 
-use tessellate_wire::{Map, codec};
+use tessellate_wire::codec;
+use tessellate_wire::prefetch::prefetch;
 
 use super::{Edition, Mark, NAMES, Named, named_at};
 use crate::files;
 use crate::timers::NAMES_LAST;
 
 const ID_BYTES: usize = 32;
-/// The strings of a few seconds. Most are hashes, which never come again.
-const SIGHTINGS: usize = 1 << 14;
+/// Beside the names they hold the strings of a few seconds. Most of those are hashes, which never come again.
+const BUCKETS: usize = NAMES / 2;
+const WAYS: usize = 4;
 /// A record can be nothing but the byte that is looked for.
 const BYTES_PER_LOOK: usize = 16;
 
 pub struct Writer {
     pub edition: Edition,
     began: Instant,
-    /// By the start of the id.
-    numbers: Map<u64, u16>,
+    buckets: Box<[[Sighting; WAYS]]>,
     /// By number, each with whether the reader knows it.
     names: Vec<(Named, bool)>,
-    /// Part of the hash of the last unnamed id that fell on each place.
-    sightings: Box<[u16]>,
-    hasher: foldhash::fast::RandomState,
+    hasher: foldhash::quality::RandomState,
+    /// Those of the frame that is being written.
+    candidates: Vec<Candidate>,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    check: u16,
+    /// Past all names, unless the string has one.
+    number: u16,
+}
+
+/// What may be an id, with parts of its hash.
+#[derive(Clone, Copy)]
+struct Candidate {
+    at: usize,
+    bucket: usize,
+    check: u16,
 }
 
 impl Writer {
@@ -32,10 +48,10 @@ impl Writer {
         Writer {
             edition: Edition(files::random()),
             began: now,
-            numbers: Map::default(),
+            buckets: vec![[Sighting { check: 0, number: u16::MAX }; WAYS]; BUCKETS].into(),
             names: Vec::new(),
-            sightings: vec![0; SIGHTINGS].into(),
             hasher: Default::default(),
+            candidates: Vec::new(),
         }
     }
 
@@ -43,16 +59,17 @@ impl Writer {
         if self.names.len() == NAMES && now >= self.began + NAMES_LAST {
             *self = Writer::new(now);
         }
+        self.find_candidates(frame);
         codec::encode_into(&self.edition, out);
-        let (mut written, mut searched) = (0, 0);
-        for _ in 0..frame.len() / BYTES_PER_LOOK {
-            let Some(skipped) = memchr::memchr(ID_BYTES as u8, &frame[searched..]) else { break };
-            let at = searched + skipped;
-            searched = at + 1;
-            if let Some(mark) = self.mark(&frame[at..]) {
+        let (mut written, mut marked) = (0, 0);
+        for index in 0..self.candidates.len() {
+            let candidate @ Candidate { at, .. } = self.candidates[index];
+            if at >= marked
+                && let Some(mark) = self.mark(candidate, &frame[at..])
+            {
                 codec::encode_into(&(serde_bytes::Bytes::new(&frame[written..at]), &mark), out);
                 written = at + usize::from(mark.bytes);
-                searched = written.max(at + 1 + ID_BYTES);
+                marked = written.max(at + 1 + ID_BYTES);
             }
         }
         codec::encode_into(serde_bytes::Bytes::new(&frame[written..]), out);
@@ -64,23 +81,41 @@ impl Writer {
         }
     }
 
-    /// For what may be an id at the start of `rest`.
-    fn mark(&mut self, rest: &[u8]) -> Option<Mark> {
-        let start = u64::from_le_bytes(*rest.get(1..=ID_BYTES)?.first_chunk()?);
-        if let Some(number) = self.numbers.get(&start) {
-            let (named, is_known) = &self.names[usize::from(*number)];
-            let bytes = named.iter().zip(rest).take_while(|(named, byte)| named == byte).count();
-            let mark = Mark { number: number.to_le_bytes(), bytes: bytes as u8 };
-            return (*is_known && bytes > ID_BYTES).then_some(mark);
+    /// Their buckets and names are rarely in the processor's cache. Asked for together, each kind costs one wait.
+    fn find_candidates(&mut self, frame: &[u8]) {
+        self.candidates.clear();
+        for at in memchr::memchr_iter(ID_BYTES as u8, frame).take(frame.len() / BYTES_PER_LOOK) {
+            let Some(id) = frame[at + 1..].first_chunk::<ID_BYTES>() else { break };
+            let hash = self.hasher.hash_one(id);
+            let candidate = Candidate { at, bucket: hash as usize % BUCKETS, check: (hash >> 48) as u16 };
+            prefetch(&self.buckets[candidate.bucket]);
+            self.candidates.push(candidate);
         }
-        let hash = self.hasher.hash_one(start);
-        let (place, sighting) = (hash as usize % SIGHTINGS, (hash >> 48) as u16);
-        if std::mem::replace(&mut self.sightings[place], sighting) != sighting || self.names.len() == NAMES {
+        for Candidate { bucket, check, .. } in &self.candidates {
+            let sighting = self.buckets[*bucket].iter().find(|sighting| sighting.check == *check);
+            sighting
+                .and_then(|sighting| self.names.get(usize::from(sighting.number)))
+                .inspect(|it| prefetch(*it));
+        }
+    }
+
+    /// `rest` begins with the candidate.
+    fn mark(&mut self, Candidate { bucket, check, .. }: Candidate, rest: &[u8]) -> Option<Mark> {
+        let bucket = &mut self.buckets[bucket];
+        let Some(sighting) = bucket.iter_mut().find(|sighting| sighting.check == check) else {
+            let mut ways = (0..WAYS).map(|nth| (usize::from(check) + nth) % WAYS);
+            let unnamed = ways.find(|way| bucket[*way].number == u16::MAX)?;
+            bucket[unnamed].check = check;
             return None;
-        }
-        let number = self.names.len() as u16;
-        self.numbers.insert(start, number);
-        self.names.push((named_at(rest), false));
-        Some(Mark { number: number.to_le_bytes(), bytes: 0 })
+        };
+        let Some((named, is_known)) = self.names.get(usize::from(sighting.number)) else {
+            sighting.number = Some(self.names.len()).filter(|count| *count < NAMES)? as u16;
+            self.names.push((named_at(rest), false));
+            return Some(Mark { number: sighting.number.to_le_bytes(), bytes: 0 });
+        };
+        let is_same = *is_known && named[..=ID_BYTES] == rest[..=ID_BYTES];
+        let further = named[1 + ID_BYTES..].iter().zip(&rest[1 + ID_BYTES..]);
+        let bytes = 1 + ID_BYTES + further.take_while(|(named, byte)| named == byte).count();
+        is_same.then_some(Mark { number: sighting.number.to_le_bytes(), bytes: bytes as u8 })
     }
 }
