@@ -7,6 +7,7 @@ use tessellate_relay::{BucketJob, BucketSettings, Job, Pool};
 
 use crate::bucket::BucketJobs;
 use crate::mailbox::{Input, Mailbox};
+use crate::memory::Tidier;
 use crate::services::yield_to_live_work;
 
 /// The threads end when this is dropped. The core bounds how many jobs it has under way.
@@ -60,10 +61,12 @@ fn start_pool(name: &str, threads: usize, prepare: fn(), mailbox: &Mailbox) -> i
         let next = move || receiver.lock().ok()?.recv().ok();
         std::thread::Builder::new().name(name.into()).spawn(move || {
             prepare();
+            let mut tidier = Tidier::new();
             while let Some(job) = next() {
                 // The core would wait for this job for ever. The panic has been logged.
                 let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
                 mailbox.post(Input::JobDone(Box::new(done.unwrap_or_else(|_| std::process::exit(1)))));
+                tidier.tidy_if_due();
             }
         })?;
     }

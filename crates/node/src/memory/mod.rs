@@ -3,13 +3,30 @@
 mod huge_pages;
 
 use std::io;
+use std::time::Instant;
 
 use tessellate_storage::{WriteGauge, WriteLoad};
 
-use crate::timers::GAUGE_EVERY;
+use crate::timers::{GAUGE_EVERY, TIDY_EVERY};
 
 /// In intervals. A lull frees memory in steps: the tail after 10 s, and idle topics after 25 s.
 const COLLECTED_AFTER: [u32; 6] = [1, 5, 10, 15, 30, 60];
+
+/// For a thread that rarely allocates. What others have freed of its pages stays resident until it looks at those.
+pub struct Tidier(Instant);
+
+impl Tidier {
+    pub fn new() -> Tidier {
+        Tidier(Instant::now())
+    }
+
+    pub fn tidy_if_due(&mut self) {
+        if self.0.elapsed() >= TIDY_EVERY {
+            mimalloc::collect(true);
+            self.0 = Instant::now();
+        }
+    }
+}
 
 pub fn follow_load(gauge: WriteGauge) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(move || follow(&gauge)).map(drop)
