@@ -41,9 +41,10 @@ pub fn from_device<'a>(frame: &'a [u8], pool: &mut Pool) -> Result<(ToRelay, &'a
 pub fn from_peer<'a>(frame: &'a [u8], pool: &mut Pool) -> Result<(PeerMessage, &'a [u8]), Malformed> {
     let mut read = || {
         let (PEERS_PRESENCE, mut fields, rest) = open(frame)? else { return None };
-        let (board, record, waited_ms, revoked, expects_viewers) = fields.value()?;
+        let (board, record, waited_ms, revoked, expects_viewers, viewers_elsewhere) = fields.value()?;
+        let record = pool.copy(record);
         let state =
-            PresenceMessage::State { board, record: pool.copy(record), waited_ms, revoked, expects_viewers };
+            PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers, viewers_elsewhere };
         Some((PeerMessage::Presence(state), rest))
     };
     read().map_or_else(|| decode_first(frame), Ok)
@@ -82,6 +83,7 @@ mod tests {
             waited_ms: 9,
             revoked: RemovalMark(4),
             expects_viewers: true,
+            viewers_elsewhere: 3,
         };
         [
             encode(&ToRelay::Request(submit)),

@@ -299,9 +299,17 @@ pub enum PresenceMessage {
         revoked: RemovalMark,
         /// Whether the sender takes the receiver to have viewers. If that is wrong, the receiver says so.
         expects_viewers: bool,
+        /// How many the sender knows of at relays other than the receiver.
+        #[serde(default)]
+        viewers_elsewhere: u8,
     },
-    /// Whether any device has the board open at the sender.
-    Viewers { board: BoardId, has_viewers: bool },
+    /// Whether any device has the board open at the sender, and how many.
+    Viewers {
+        board: BoardId,
+        has_viewers: bool,
+        #[serde(default)]
+        count: u8,
+    },
     /// The sender has been sent a patch to this base, which it lacks.
     Ask { board: BoardId, base: BaseName },
 }

@@ -76,7 +76,7 @@ pub const GATEWAY_SILENCE: Duration = Duration::from_secs(5);
 pub const DELIVERY_BURST: Duration = Duration::from_millis(100);
 /// A cursor's move is delivered, counting its wait at its device. See `journal/cursors.md`.
 pub const CURSOR_TICK: Duration = Duration::from_millis(90);
-/// The same on a board with a dozen viewers at this relay, where each tick costs that many writes.
+/// The same on a board with a dozen viewers, where each tick costs that many writes.
 pub const CROWDS_CURSOR_TICK: Duration = Duration::from_millis(170);
 /// A board's cursors may be delivered again. A drag's records are further apart, so each can take them along.
 pub const CURSOR_GAP: Duration = Duration::from_millis(40);

@@ -92,12 +92,12 @@ fn cursors_from_several_relays_share_a_tick_and_none_is_late() {
 
 #[test]
 fn a_dozen_viewers_get_fewer_ticks_and_no_cursor_older_than_200_ms() {
-    let ticks_among = |viewers: usize| {
+    let ticks_among = |viewers: usize, relays: usize| {
         let mut world = World::new(2);
         let crowd: [Dev; 12] = world.add_users();
         // Both are in the first relay's region.
         let (mover, viewer, group) = (crowd[0], crowd[5], world.group_of(crowd[0], &crowd[1..]));
-        crowd.iter().for_each(|device| move_to(&mut world, *device, relay(0)));
+        (0..).zip(crowd).for_each(|(nth, device)| move_to(&mut world, device, relay(nth % relays)));
         crowd[viewers..].iter().for_each(|device| world.close(*device, group));
         world.run_for(Duration::from_secs(2));
         let ticks = meter(&mut world, move |packet| {
@@ -113,8 +113,10 @@ fn a_dozen_viewers_get_fewer_ticks_and_no_cursor_older_than_200_ms() {
         }
         ticks.get()
     };
-    let (few, dozen) = (ticks_among(11), ticks_among(12));
-    assert!(3 * dozen < 2 * few, "{few} ticks, then {dozen}");
+    for relays in [1, 5] {
+        let (few, dozen) = (ticks_among(11, relays), ticks_among(12, relays));
+        assert!(3 * dozen < 2 * few, "{few} ticks, then {dozen} at {relays} relays");
+    }
 }
 
 #[test]

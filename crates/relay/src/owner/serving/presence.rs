@@ -46,14 +46,24 @@ impl<S: Store> Shared<S> {
         }
         let viewed = self.audiences.relays_with_viewers(&Topic::Board(board));
         let is_probe = self.audiences.cursors(board).is_none_or(|cursors| cursors.take_probe(now));
-        self.audiences.hold_presence(board, (own, caller.device), state, now);
+        let elsewhere = self.audiences.viewers_apart_from(board, own, own);
+        self.audiences.hold_presence(board, (own, caller.device), state, elsewhere, now);
         for relay in own.others().filter(|relay| is_probe || viewed.contains(*relay)) {
             let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(board)));
-            let expects_viewers = viewed.contains(relay);
+            // Each relay that has viewers answers a probe with their number.
+            let (expects_viewers, viewers_elsewhere) =
+                (!is_probe, self.audiences.viewers_apart_from(board, relay, own));
             self.tell(
                 relay,
                 board,
-                PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers },
+                PresenceMessage::State {
+                    board,
+                    record,
+                    waited_ms,
+                    revoked,
+                    expects_viewers,
+                    viewers_elsewhere,
+                },
             );
         }
         Ok(())
@@ -81,7 +91,14 @@ impl<S: Store> Shared<S> {
 
     pub(in crate::owner) fn handle_presence(&mut self, from: NodeId, message: PresenceMessage) {
         match message {
-            PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers } => {
+            PresenceMessage::State {
+                board,
+                record,
+                waited_ms,
+                revoked,
+                expects_viewers,
+                viewers_elsewhere,
+            } => {
                 if self.confirm_viewers(from.relay, board, expects_viewers)
                     && record.len() <= MAX_RECORD_BYTES
                     && !self.awaits_revocation(from, &Topic::Board(board), revoked)
@@ -89,9 +106,13 @@ impl<S: Store> Shared<S> {
                 {
                     match Cursors::author_of(self.audiences.cursors(board).as_deref(), from.relay, state.form)
                     {
-                        Ok(author) => {
-                            self.audiences.hold_presence(board, (from.relay, author), state, self.cx.now())
-                        }
+                        Ok(author) => self.audiences.hold_presence(
+                            board,
+                            (from.relay, author),
+                            state,
+                            viewers_elsewhere,
+                            self.cx.now(),
+                        ),
                         Err(base) => self.tell(from.relay, board, PresenceMessage::Ask { board, base }),
                     }
                 }
@@ -106,12 +127,13 @@ impl<S: Store> Shared<S> {
                         waited_ms: u8::MAX,
                         revoked,
                         expects_viewers: true,
+                        viewers_elsewhere: 0,
                     };
                     self.tell(from.relay, board, state);
                 }
             }
-            PresenceMessage::Viewers { board, has_viewers } => {
-                self.audiences.note_viewers(board, from.relay, has_viewers)
+            PresenceMessage::Viewers { board, has_viewers, count } => {
+                self.audiences.note_viewers(board, from.relay, has_viewers, count)
             }
         }
     }
@@ -125,7 +147,7 @@ impl<S: Store> Shared<S> {
     ) -> bool {
         let has_viewers = self.audiences.has_viewers(board);
         if has_viewers != is_expected {
-            self.tell(relay, board, PresenceMessage::Viewers { board, has_viewers });
+            self.tell_viewers(relay, board);
         }
         has_viewers
     }
@@ -133,9 +155,14 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn announce_viewers(&mut self) {
         while let Some(board) = self.audiences.newly_viewed.pop() {
             for relay in self.cx.id.relay.others() {
-                self.tell(relay, board, PresenceMessage::Viewers { board, has_viewers: true });
+                self.tell_viewers(relay, board);
             }
         }
+    }
+
+    fn tell_viewers(&mut self, relay: RelayId, board: BoardId) {
+        let count = self.audiences.viewers_here(board);
+        self.tell(relay, board, PresenceMessage::Viewers { board, has_viewers: count > 0, count });
     }
 
     /// It leaves with the next batch.

@@ -13,8 +13,20 @@ impl Audiences {
         RelayId::ALL.into_iter().filter(has_viewers).collect()
     }
 
-    pub fn note_viewers(&mut self, board: BoardId, relay: RelayId, has_viewers: bool) {
+    pub fn viewers_here(&mut self, board: BoardId) -> u8 {
+        self.audience(&Topic::Board(board)).map_or(0, |it| it.viewers().try_into().unwrap_or(u8::MAX))
+    }
+
+    /// At all relays but one, as far as the `own` one has heard.
+    pub fn viewers_apart_from(&mut self, board: BoardId, relay: RelayId, own: RelayId) -> u8 {
+        let mut counts = self.audience(&Topic::Board(board)).map(|it| it.viewers_at).unwrap_or_default();
+        counts[own.index()] = self.viewers_here(board);
+        relay.others().fold(0, |sum, other| sum.saturating_add(counts[other.index()]))
+    }
+
+    pub fn note_viewers(&mut self, board: BoardId, relay: RelayId, has_viewers: bool, count: u8) {
         let Some(audience) = self.by_topic.get_mut(&Topic::Board(board)) else { return };
+        audience.viewers_at[relay.index()] = count;
         if has_viewers {
             audience.unviewed_at.remove(relay);
         } else {

@@ -10,6 +10,7 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Records;
 use tessellate_wire::prefetch::{guess_index, prefetch, prefetch_entry};
@@ -73,6 +74,8 @@ struct Audience {
     cursors: Option<Box<Cursors>>,
     /// The relays that have said that they have no viewers.
     unviewed_at: RelaySet,
+    /// How many each has said that it has.
+    viewers_at: [u8; RELAYS],
     may_remind_at: Time,
     /// When records last left for the listeners.
     delivered_at: Time,
@@ -296,6 +299,7 @@ impl Audiences {
         board: BoardId,
         source: (RelayId, DeviceId),
         state: State<'_>,
+        viewers_elsewhere: u8,
         now: Time,
     ) {
         let topic = Topic::Board(board);
@@ -303,7 +307,7 @@ impl Audiences {
         let viewers @ 1.. = audience.viewers() else { return };
         let cursors = audience.cursors.get_or_insert_default();
         let earlier = cursors.due();
-        cursors.hold(source, state, viewers, self.cursor_stretch, now);
+        cursors.hold(source, state, viewers + u64::from(viewers_elsewhere), self.cursor_stretch, now);
         reschedule(&mut self.ticks, board, earlier, cursors.due());
         // In a drag the state follows an edit, whose writes have yet to be made.
         if audience.delivered_at == now {
