@@ -54,7 +54,7 @@ pub struct Beat {
     pub batches: bool,
     pub links: bool,
     pub sync: bool,
-    /// The sync is that of a beat, and so first signs what has gathered since the last.
+    /// What has gathered since the last such sync is signed first.
     pub signs: bool,
     /// The sync also serves what has been put off as [`Haste::Unhurried`].
     pub unhurried: bool,
@@ -90,10 +90,16 @@ impl Beats {
         let has_time = forwards && needed <= spacing.usual;
         if now < self.next {
             let [links, sync] = [work.links, work.sync].map(|haste| has_time && haste == Some(Haste::Urgent));
+            // What nobody waits for goes along, and so needs no sync of its own.
+            let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC / 2;
             if sync {
                 self.sync = now;
             }
-            return Beat { links: links || has_synced, sync, forwards, ..Beat::default() };
+            if unhurried {
+                self.unhurried = now;
+            }
+            let links = links || has_synced;
+            return Beat { batches: false, links, sync, signs: unhurried, unhurried, forwards };
         }
         let [batches, links, sync] = self.due(work, spacing).map(|due| due.is_some_and(|due| due <= now));
         let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC;
@@ -178,6 +184,20 @@ mod tests {
         let urgent = Work { links: Some(Haste::Urgent), sync: Some(Haste::Urgent), ..ALL };
         assert_eq!(counts(2_000, urgent)[..3], [67, 1000, 1000]);
         assert_eq!(counts(90_000, urgent), counts(90_000, ALL));
+    }
+
+    #[test]
+    fn what_is_unhurried_shares_the_urgent_syncs() {
+        let (mut beats, mut last_served, mut syncs) = (Beats::default(), 0, 0);
+        beats.count(Time(1_000_000), 2_000);
+        for ms in 1000..3100 {
+            let sync = Some(if ms % 7 == 0 { Haste::Urgent } else { Haste::Unhurried });
+            let beat = beats.take(Time(1000 * ms), Work { sync, ..ALL }, SPACING);
+            last_served = if beat.unhurried { ms } else { last_served };
+            syncs += u32::from(beat.sync && ms >= 2400);
+            assert!(ms - last_served < 25);
+        }
+        assert_eq!(syncs, 100);
     }
 
     #[test]
