@@ -92,7 +92,7 @@ fn one_starved_relay_slows_nobody_and_is_sent_no_more_than_the_others() {
     assert!(type_for(&mut world, &[ann, cat], bob, group, 15) <= calm + ms(20));
     assert!(starved.get() < healthy.get(), "{starved:?} against {healthy:?}");
     let [healthy, starved] = [3, 4].map(|seat| edits_at(&mut world, relay(seat), group).0);
-    assert!(healthy - starved < 500, "it is five seconds behind, with {starved} of {healthy}");
+    assert!(healthy < starved + 500, "it is five seconds behind, with {starved} of {healthy}");
 }
 
 #[test]
