@@ -20,6 +20,8 @@ pub enum Rejection {
     Outbid,
     /// The proposer has signed two values under one ballot.
     SecondValue,
+    /// Only promises can show that an earlier vote leaves the slot free.
+    HasVoted,
 }
 
 impl Default for Acceptor {
@@ -81,6 +83,11 @@ impl Acceptor {
         self.0.promised = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
         self.0.assented = Some(choice);
         Ok(())
+    }
+
+    /// Assents to an [early](crate::early) proposal.
+    pub fn assent_early(&mut self, accept: &Accept) -> Result<(), Rejection> {
+        if self.0.voted.is_empty() { self.assent(accept) } else { Err(Rejection::HasVoted) }
     }
 
     /// Votes for a justified proposal of a valid value. `assents` are a [proof](crate::Assents::proof) for it.

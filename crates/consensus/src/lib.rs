@@ -6,6 +6,7 @@
 mod acceptor;
 mod assent;
 mod certificate;
+pub mod early;
 mod offers;
 mod phase1;
 mod proposer;

@@ -1,4 +1,5 @@
-//! The committer's side: one phase 1, then only phase 2 for as long as the ballot holds.
+//! The committer's side: one phase 1, then only phase 2 for as long as the ballot holds. The first phase 2 need
+//! not wait for phase 1, if it is [early](crate::early).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub struct Proposer {
     /// The last ballot used, kept between turns so that it never gets a second value in a slot.
     claim: Claim,
     proposed: Option<Accept>,
+    /// The last early proposal. A slot gets only one, since it may cost a further ballot.
+    early: Option<Choice>,
     /// The highest ballot that a relay is known to have promised, if it is above ours.
     to_beat: Option<Ballot>,
     promises: BTreeMap<RelayId, Promise>,
@@ -56,6 +59,8 @@ struct Turn {
     is_probe: bool,
     /// The quorum that leaves the slot free, once `Choose` has been reported.
     free_by: Option<Vec<Promise>>,
+    /// Relays are completing an early proposal, and are not late yet.
+    is_left_to_relays: bool,
     retry_at: Option<Time>,
     /// Nothing is repeated before then either.
     excused_until: Time,
@@ -70,6 +75,7 @@ impl Proposer {
             stream,
             claim: Claim::ZERO,
             proposed: None,
+            early: None,
             to_beat: None,
             promises: BTreeMap::new(),
             marks: BTreeMap::new(),
@@ -131,7 +137,9 @@ impl Proposer {
     ) -> Option<Step> {
         let turn = self.turn.as_mut()?;
         if turn.slot != slot {
-            if self.proposed.as_ref().is_some_and(|accept| accept.proposal.choice.slot == slot) {
+            if self.proposed.as_ref().is_some_and(|accept| accept.proposal.choice.slot == slot)
+                || self.early.is_some_and(|early| (early.slot, early.ballot) == (slot, self.claim.ballot))
+            {
                 // An earlier turn left this slot open. A new ballot frees the device from that value.
                 self.to_beat = self.to_beat.max(Some(self.claim.ballot));
             }
@@ -140,6 +148,7 @@ impl Proposer {
             *turn = Turn { slot, has_prepared, ..Turn::default() };
         }
         let is_late = turn.retry_at.is_some_and(|at| now >= at.max(turn.excused_until));
+        turn.is_left_to_relays &= !is_late;
         // Losing a race is no reason to start another: that waits for a retry, by when a relay that
         // has seen the winner has dismissed this device.
         let may_outbid = is_late || turn.is_probe || turn.retry_at.is_none() && turn.free_by.is_none();
@@ -174,6 +183,33 @@ impl Proposer {
     pub fn propose(&mut self, now: Time, slot: u64, value: Hash) -> Option<Accept> {
         let promises = self.turn.as_mut().filter(|turn| turn.slot == slot)?.free_by.take()?;
         self.accept(now, value, promises)
+    }
+
+    /// Whether promises have been asked for in this slot, and nothing so far speaks against [`Self::propose_early`].
+    pub fn may_propose_early(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| {
+            turn.has_prepared
+                && turn.free_by.is_none()
+                && self.to_beat.is_none()
+                && self.early.is_none_or(|early| early.slot < turn.slot)
+                && self.proposed.as_ref().is_none_or(|accept| accept.proposal.choice.slot < turn.slot)
+                && self
+                    .promises
+                    .values()
+                    .all(|promise| promise.statement.slot < turn.slot || promise.statement.voted.is_empty())
+        })
+    }
+
+    /// Proposes the device's own value without promises. If that leads to no epoch, [`Self::poll`] goes on with it.
+    pub fn propose_early(&mut self, now: Time, slot: u64, value: Hash) -> Option<Accept> {
+        let is_allowed = self.may_propose_early();
+        let turn = self.turn.as_mut().filter(|turn| is_allowed && turn.slot == slot)?;
+        (turn.retries, turn.is_left_to_relays) = (0, true);
+        turn.wait(now);
+        let choice = Choice { group: self.group, slot, ballot: self.claim.ballot, value };
+        self.early = Some(choice);
+        let proposal = Proposal { choice, signature: self.key.sign(&choice) };
+        Some(Accept { proposal, backing: self.claim.backing.clone(), promises: Vec::new() })
     }
 
     /// The answer that is due at the deadline may be on its way until then, over a slow link.
@@ -254,15 +290,24 @@ impl Proposer {
         let allowed = phase1::allowed(&largest, turn.slot);
         let is_doubtful = phase1::has_lone_bare_vote(&largest, turn.slot);
         let promises = largest.into_iter().cloned().collect();
-        match allowed {
-            Allowed::Any => {
+        let early = self.early.filter(|early| (early.slot, early.ballot) == (turn.slot, self.claim.ballot));
+        match (allowed, early.map(|early| early.value)) {
+            (Allowed::Any, None) => {
                 (turn.free_by, turn.retry_at) = (Some(promises), None);
                 Some(Step::Choose)
             }
             // The last promise may yet show that it was never chosen.
-            Allowed::Only(_) if is_doubtful && !is_late => None,
-            Allowed::Only(value) => self.accept(now, value, promises).map(Step::Accept),
-            Allowed::Undecided => None,
+            (Allowed::Only(_), _) if is_doubtful && !is_late => None,
+            (Allowed::Undecided, _) => None,
+            (Allowed::Only(forced), Some(own)) if forced != own => {
+                // The ballot has its value in this slot already.
+                self.to_beat = self.to_beat.max(Some(self.claim.ballot));
+                self.outbid().then(|| self.prepare(now))
+            }
+            (_, Some(_)) if turn.is_left_to_relays => None,
+            (Allowed::Only(value), _) | (Allowed::Any, Some(value)) => {
+                self.accept(now, value, promises).map(Step::Accept)
+            }
         }
     }
 

@@ -19,7 +19,8 @@ pub struct Sharing {
 }
 
 impl<H: Host> Group<'_, H> {
-    /// Takes a justified proposal, in a group that has been recovered. Returns whether the acceptor allows it.
+    /// Takes a justified proposal, or an early one that the acceptor takes, in a group that has been recovered.
+    /// Returns whether the acceptor allows it.
     pub fn assent(&mut self, accept: &Accept) -> bool {
         let mut acceptor = self.row.acceptor.clone();
         if acceptor.assent(accept).is_err() {

@@ -14,6 +14,7 @@ use super::timers::{ASK_AGAIN_AFTER, LONG_SILENCE};
 
 /// Silence is counted in questions, so that a pause or a clock jump here is not blamed on a peer.
 const SILENT_AFTER_ASKS: u8 = (LONG_SILENCE.as_millis() / ASK_AGAIN_AFTER.as_millis()) as u8;
+const MOST_ASKS: u8 = 2 * SILENT_AFTER_ASKS;
 
 /// Lasts for one slot, across its ballots.
 #[derive(Default)]
@@ -111,7 +112,7 @@ impl<H: Host> Group<'_, H> {
 
     fn open_inquiry(&mut self, awaited: Awaited) {
         let inquiry = &mut self.busy.inquiry;
-        inquiry.open = Some(Open { awaited, asks_left: 2 * SILENT_AFTER_ASKS });
+        inquiry.open = Some(Open { awaited, asks_left: MOST_ASKS });
         inquiry.next_at.get_or_insert(self.now + ASK_AGAIN_AFTER);
     }
 
@@ -122,6 +123,10 @@ impl<H: Host> Group<'_, H> {
         let Awaited::Proposal { proposers_relay, prepare, settled, .. } = &mut open.awaited else {
             return None;
         };
+        // For an early proposal every relay sends its promise to every other, unasked.
+        if *proposers_relay != self.host.id() && open.asks_left == MOST_ASKS {
+            return None;
+        }
         let is_news = prepare.claim.ballot <= promise.statement.ballot && settled.insert(promise.relay);
         Some(*proposers_relay).filter(|to| is_news && *to != self.host.id())
     }

@@ -14,6 +14,7 @@ mod clearance;
 mod custody;
 mod difference;
 mod doubts;
+mod early;
 mod finishing;
 mod gathering;
 mod horizon;

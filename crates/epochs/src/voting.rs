@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tessellate_consensus::early::is_early;
 use tessellate_consensus::{
     Acceptor, Rejection, Verifier, is_free_choice, is_signed_prepare, is_unvouched, is_valid_claim,
 };
@@ -16,6 +17,7 @@ use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
 use super::assenting::Sharing;
 use super::busy::Group;
+use super::early::Answers;
 use super::job::{self, Work};
 use super::timers::FIRST_BALLOT_GAP;
 use super::turns::Phase;
@@ -39,6 +41,7 @@ pub struct Voter {
     owes_creation: bool,
     pub verifier: Verifier,
     pub sharing: Option<Sharing>,
+    pub answers: Answers,
     /// Kept so that a repeated request costs no signature.
     last_promise: Option<(Promise, RoundMark)>,
     /// Values that promises reported, for the local committer to finish.
@@ -56,19 +59,29 @@ pub enum Via {
     Inquiry,
 }
 
-struct Pending<T> {
-    from: NodeId,
-    request: T,
-    came_at: Time,
-    is_checked: bool,
+pub struct Pending<T> {
+    pub from: NodeId,
+    pub request: T,
+    pub came_at: Time,
+    pub is_checked: bool,
     /// A proposal has met no objection, and counts as its ballot's step.
     is_taken_up: bool,
-    was_validated: bool,
+    pub was_validated: bool,
+    /// Of an early proposal: how many promises had come when it was last found to lack some.
+    pub answers_tried: Option<u64>,
 }
 
 impl<T> Pending<T> {
     fn new(from: NodeId, request: T, came_at: Time) -> Pending<T> {
-        Pending { from, request, came_at, is_checked: false, is_taken_up: false, was_validated: false }
+        Pending {
+            from,
+            request,
+            came_at,
+            is_checked: false,
+            is_taken_up: false,
+            was_validated: false,
+            answers_tried: None,
+        }
     }
 
     fn checked(&self) -> Option<&T> {
@@ -184,6 +197,7 @@ impl<H: Host> Group<'_, H> {
         if promise.relay == from.relay {
             self.memory.check_incarnation(self.host, from, self.id, &promise.statement.incarnations);
             self.expect(from, promise.statement.slot);
+            self.voter.answers.note(&promise, &mark);
             if let Some(to) = self.note_answer(&promise) {
                 let (promise, mark, values) = (promise.clone(), mark.clone(), values.clone());
                 self.host.send(to, EpochPeerMessage::Promise { promise, mark, values });
@@ -388,13 +402,22 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn settle_accept(&mut self, pending: &mut Pending<(Accept, Value)>) -> bool {
-        let (accept, value) = &pending.request;
-        let choice = accept.proposal.choice;
+        let choice = pending.request.0.proposal.choice;
         if choice.slot != self.slot() {
             if choice.slot < self.slot() {
                 self.tell_newest(pending.from);
             }
             return choice.slot < self.slot();
+        }
+        if is_early(&pending.request.0) {
+            if self.settle_early(pending) {
+                return true;
+            }
+            self.complete(pending);
+        }
+        let (accept, value) = &pending.request;
+        if is_early(accept) {
+            return false;
         }
         let is_first_look = !pending.is_checked;
         if is_first_look {
@@ -481,7 +504,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Whether exactly this copy of the value has been validated. If not, validation starts when it can.
-    fn is_valid(&mut self, hash: Hash, value: &Value) -> bool {
+    pub fn is_valid(&mut self, hash: Hash, value: &Value) -> bool {
         let is_valid = self.learner.validated(&hash) == Some(value);
         if !is_valid && !self.learner.is_working {
             self.spawn(Work::Validate(value.clone()));

@@ -5,7 +5,8 @@
 //! that suffer no fault are interchangeable, so states that differ only in their order count as one.
 //!
 //! Assents are played out only for a proposer that signs two values. Any other's proposal counts as having them at
-//! once, which allows all that real relays could do, and more.
+//! once, which allows all that real relays could do, and more. An early proposal's are played out until it is
+//! justified, and it makes no difference whether its proposer or a relay has gathered the promises for that.
 
 use tessellate_consensus::{Assents, Tally, Verifier, is_justified, is_valid_certificate};
 use tessellate_wire::epoch::{PastVote, Promised, Proposal, Voted};
@@ -28,6 +29,11 @@ pub enum Step {
     },
     /// To the first device's proposal.
     Assent {
+        seat: usize,
+        value: u8,
+    },
+    /// To the early proposer's, which is signed with the first of these.
+    AssentEarly {
         seat: usize,
         value: u8,
     },
@@ -58,6 +64,8 @@ pub struct State {
     nodes: [NodeIndex; 5],
     /// For each device, a bit for each value that it has proposed.
     pub proposed: [u8; 3],
+    /// The same for the values that the early proposer has signed without promises.
+    early: u8,
 }
 
 impl State {
@@ -113,7 +121,7 @@ impl Model<'_> {
     }
 
     pub fn start(&mut self) -> State {
-        State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3] }
+        State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3], early: 0 }
     }
 
     pub fn steps_from(&mut self, state: &State) -> Vec<Step> {
@@ -122,6 +130,10 @@ impl Model<'_> {
         let (proposed, unproposed): (Vec<_>, Vec<_>) =
             options.partition(|(device, value)| state.proposed[*device] >> value & 1 == 1);
         let votable = self.votable(state);
+        let is_early = |(device, value): &&(usize, u8)| {
+            Some(*device) == self.scenario.early_proposer && self.may_sign(state, *device, *value)
+        };
+        let early: Vec<u8> = unproposed.iter().filter(is_early).map(|(_, value)| *value).collect();
         for seat in usize::from(self.scenario.has_liar)..5 {
             let node = self.node(state, seat);
             if self.scenario.fault(seat, node.faults_suffered).is_some() {
@@ -133,13 +145,15 @@ impl Model<'_> {
                 steps.extend((0..self.scenario.proposers).map(|device| Step::Prepare { seat, device }));
                 let awaiting = proposed.iter().filter(|(device, _)| self.awaits_assents(*device));
                 steps.extend(awaiting.map(|&(_, value)| Step::Assent { seat, value }));
+                steps.extend(early.iter().map(|&value| Step::AssentEarly { seat, value }));
                 steps.extend(votable.iter().map(|&(device, value)| Step::Accept { seat, device, value }));
             }
         }
         for (device, value) in unproposed {
             // The two values are interchangeable too, so the first proposal of all may as well be of the first.
-            let is_mirror = value == 1 && state.proposed == [0; 3];
-            if !is_mirror && self.may_propose(state, device) && self.is_justifiable(state, device, value) {
+            let is_mirror = value == 1 && state.proposed == [0; 3] && state.early == 0;
+            if !is_mirror && self.may_sign(state, device, value) && self.is_justifiable(state, device, value)
+            {
                 steps.push(Step::Propose { device, value });
             }
         }
@@ -149,6 +163,10 @@ impl Model<'_> {
     pub fn take(&mut self, mut state: State, step: Step) -> Option<State> {
         match step {
             Step::Propose { device, value } => state.proposed[device] |= 1 << value,
+            Step::AssentEarly { value, .. } => {
+                self.apply(&mut state, step)?;
+                state.early |= 1 << value;
+            }
             _ => self.apply(&mut state, step)?,
         }
         for device in 0..self.scenario.proposers {
@@ -166,6 +184,7 @@ impl Model<'_> {
             Step::Recover { seat, peer } => (seat, peer),
             Step::Prepare { seat, .. }
             | Step::Assent { seat, .. }
+            | Step::AssentEarly { seat, .. }
             | Step::Accept { seat, .. }
             | Step::Fault { seat }
             | Step::Prune { seat, .. } => (seat, seat),
@@ -199,6 +218,10 @@ impl Model<'_> {
             Step::Assent { seat, value } => {
                 node.assent(scenario, seat, self.proposals[0][value as usize].clone())
             }
+            Step::AssentEarly { seat, value } => {
+                let device = scenario.early_proposer.expect("the step was on offer");
+                return node.assent_early(scenario, seat, self.proposals[device][value as usize].clone());
+            }
             Step::Accept { seat, device, value } => {
                 node.accept(scenario, seat, self.votes[device][value as usize].clone())
             }
@@ -223,14 +246,29 @@ impl Model<'_> {
     /// The proposals that have been made, and have enough assents.
     fn votable(&mut self, state: &State) -> Vec<(usize, u8)> {
         let mut issued = self.issued(state);
-        issued.retain(|&(device, value)| !self.awaits_assents(device) || self.is_assented(state, value));
+        issued.retain(|&(device, value)| {
+            !self.awaits_assents(device) || self.is_assented(state, device, value)
+        });
         issued
     }
 
-    fn is_assented(&mut self, state: &State, value: u8) -> bool {
-        let (cast, choice) = (&self.cast, self.proposals[0][value as usize].choice);
+    /// The early proposals that have enough assents, and are not justified.
+    pub fn assented_early(&mut self, state: &State) -> Vec<(usize, u8)> {
+        let mut signed = self.signed_early(state);
+        signed.retain(|&(device, value)| self.is_assented(state, device, value));
+        signed
+    }
+
+    fn signed_early(&self, state: &State) -> Vec<(usize, u8)> {
+        let all =
+            self.scenario.early_proposer.into_iter().flat_map(|device| VALUES.map(|value| (device, value)));
+        all.filter(|(device, value)| (state.early & !state.proposed[*device]) >> value & 1 == 1).collect()
+    }
+
+    fn is_assented(&mut self, state: &State, device: usize, value: u8) -> bool {
+        let (cast, choice) = (&self.cast, self.proposals[device][value as usize].choice);
         let said = self.said(state, |node| &node.assents, |assented| assented.choice == choice);
-        *self.assented.entry(encode(&(value, &said))).or_insert_with(|| {
+        *self.assented.entry(encode(&(device, value, &said))).or_insert_with(|| {
             let mut assents = Assents::default();
             for (seat, said) in said.iter().enumerate() {
                 said.iter().for_each(|assented| assents.add(cast.assent(seat, choice, assented.silent)));
@@ -263,12 +301,12 @@ impl Model<'_> {
 
     /// The votes that a liar can claim as its own.
     fn claims(&mut self, state: &State) -> Vec<PastVote> {
-        let mut invented = self.issued(state);
+        let mut invented = [self.issued(state), self.signed_early(state)].concat();
         invented.extend(VALUES.map(|value| (STRANGER, value)));
         invented.extend(
             VALUES.map(|value| (COLLUDER, value)).into_iter().filter(|_| self.scenario.has_equivocator),
         );
-        let mut backed = self.votable(state);
+        let mut backed = [self.votable(state), self.assented_early(state)].concat();
         if !self.scenario.keeps(Rule::ProveReportedVotes) {
             backed.clone_from(&invented);
         }
@@ -279,8 +317,17 @@ impl Model<'_> {
     }
 
     fn may_propose(&self, state: &State, device: usize) -> bool {
-        let allowance = if self.scenario.has_equivocator && device == 0 { 2 } else { 1 };
-        state.proposed[device].count_ones() < allowance
+        state.proposed[device].count_ones() < self.allowance(device)
+    }
+
+    fn may_sign(&self, state: &State, device: usize, value: u8) -> bool {
+        let early = if self.scenario.early_proposer == Some(device) { state.early } else { 0 };
+        (state.proposed[device] | early | 1 << value).count_ones() <= self.allowance(device)
+    }
+
+    /// How many values it signs under its ballot.
+    fn allowance(&self, device: usize) -> u32 {
+        if self.scenario.has_equivocator && device == 0 { 2 } else { 1 }
     }
 
     fn is_justifiable(&mut self, state: &State, device: usize, value: u8) -> bool {

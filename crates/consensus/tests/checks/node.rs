@@ -62,6 +62,20 @@ impl Node {
         }
     }
 
+    pub fn assent_early(&mut self, scenario: &Scenario, seat: usize, proposal: Proposal) -> bool {
+        let assented = Assented { choice: proposal.choice, silent: scenario.silent_to(seat) };
+        let assent = match scenario.keeps(Rule::AssentEarlyOnlyWithoutAVote) {
+            true => Acceptor::assent_early,
+            false => Acceptor::assent,
+        };
+        let is_promised = self.acceptor.ballot() == proposal.choice.ballot;
+        let has_assented = is_promised && assent(&mut self.acceptor, &accept(proposal, Vec::new())).is_ok();
+        if has_assented {
+            insert(&mut self.assents, assented);
+        }
+        has_assented
+    }
+
     pub fn accept(&mut self, scenario: &Scenario, seat: usize, vote: PastVote) {
         let choice = vote.choice;
         if self.acceptor.vote(&accept(vote.proposal(), Vec::new()), vote.assents).is_ok()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_consensus::{Proposer, Step, Verifier, is_justified};
+use tessellate_consensus::{Proposer, Step, Verifier, early, is_justified};
 use tessellate_wire::epoch::{Accept, Ballot, Claim, PastVote};
 use tessellate_wire::{Hash, RelayId, StreamId, Time};
 
@@ -139,6 +139,60 @@ fn a_ballot_never_gets_a_second_value_in_a_slot() {
     let claim = Claim { ballot: first.proposal.choice.ballot, backing: first.backing };
     script.proposer.begin(&script.cast.federation, claim);
     assert!(matches!(script.poll(SLOT), Some(Step::Prepare(prepare)) if prepare.claim.ballot.round == 2));
+}
+
+#[test]
+fn an_early_proposal_is_left_to_relays_and_made_again_with_promises_once_they_are_late() {
+    let mut script = Script::prepared();
+    let early = script.proposer.propose_early(script.now, SLOT, Hash([1; 32])).unwrap();
+    assert_eq!(script.proposer.propose_early(script.now, SLOT, Hash([2; 32])), None);
+    script.promises(0..4, None);
+    assert_eq!((script.poll(SLOT), script.proposer.is_free_to_choose()), (None, false));
+    script.now = script.proposer.deadline().unwrap();
+    let Some(Step::Accept(again)) = script.poll(SLOT) else { panic!("nothing is sent") };
+    assert_eq!((again.proposal, again.promises.len()), (early.proposal, 4));
+    assert_eq!(script.poll(SLOT + 1), Some(Step::Choose));
+}
+
+#[test]
+fn a_ballot_with_an_early_proposal_gets_no_other_value() {
+    for is_forced in [true, false] {
+        let mut script = Script::prepared();
+        script.proposer.propose_early(script.now, SLOT, Hash([1; 32])).unwrap();
+        script.promises(0..4, is_forced.then(|| script.cast.vote(0, 0)));
+        if !is_forced {
+            script.proposer.begin(&script.cast.federation, Claim::ZERO);
+        }
+        assert!(matches!(script.poll(SLOT), Some(Step::Prepare(prepare)) if prepare.claim.ballot.round == 2));
+        assert!(!script.proposer.may_propose_early());
+    }
+}
+
+#[test]
+fn relays_complete_an_early_proposal_only_with_promises_that_justify_it() {
+    let mut script = Script::prepared();
+    let (early, cast) =
+        (script.proposer.propose_early(script.now, SLOT, Hash([1; 32])).unwrap(), &script.cast);
+    let completed = |voted: [Option<u8>; 5], forged: usize| {
+        let answer = |(seat, voted): (usize, Option<u8>)| {
+            let voted = voted.map(|value| cast.vote(0, value)).into_iter().collect();
+            let mut promise = cast.promise_naming(Default::default(), seat, cast.ballot(1), voted);
+            promise.signature.0[0] ^= u8::from(seat == forged);
+            (promise, cast.mark(seat, 1))
+        };
+        let (answers, verifier) =
+            (Vec::from_iter(voted.into_iter().enumerate().map(answer)), &mut Verifier::default());
+        let whole =
+            early::complete(&cast.federation, verifier, &early, answers.iter(), |it| cast.is_member(it));
+        whole.inspect(|whole| {
+            assert!(is_justified(&cast.federation, verifier, whole, |it| cast.is_member(it)))
+        })
+    };
+    assert_eq!(completed([None; 5], 0).unwrap().backing.len(), 3);
+    assert!(completed([Some(0), None, None, None, None], 5).is_some());
+    assert!(completed([Some(1), Some(1), None, None, None], 5).is_some());
+    assert!(completed([Some(0), None, None, None, None], 1).is_none());
+    assert!(completed([Some(0), Some(0), None, None, None], 5).is_none());
 }
 
 impl Script {

@@ -17,6 +17,8 @@ pub struct Scenario {
     pub has_equivocator: bool,
     /// Those of release 0.4, where votes wait for no assents. A relay serves them until it has served one of the rest.
     pub old_proposers: &'static [usize],
+    /// This proposer may have its value assented to before it has promises.
+    pub early_proposer: Option<usize>,
     /// Each honest relay names as silent the seats below its entry here.
     pub silent_below: [usize; 5],
     pub without: Option<Rule>,
@@ -46,6 +48,7 @@ pub enum Rule {
     ListIncarnations,
     OutnumberOldLives,
     IgnoreEmptyDisks,
+    AssentEarlyOnlyWithoutAVote,
 }
 
 const PLAIN: Scenario = Scenario {
@@ -54,6 +57,7 @@ const PLAIN: Scenario = Scenario {
     has_liar: false,
     has_equivocator: false,
     old_proposers: &[],
+    early_proposer: None,
     silent_below: [5; 5],
     without: None,
 };
@@ -182,6 +186,30 @@ fn relays_that_are_upgraded_in_turn_while_a_slot_is_open() {
         assert!(Scenario { old_proposers: &[0], ..scenario }.assert_safe().has_mixed_votes);
     }
     Scenario { old_proposers: &[0], ..PLAIN }.assert_needs(Rule::JustifyProposals);
+}
+
+/// It is the middle one of three, so a value may be chosen below it, and its own may bind the one above.
+#[test]
+fn an_early_proposal_beside_a_lying_relay() {
+    let early = Scenario { proposers: 3, early_proposer: Some(1), ..LIAR };
+    assert!(early.assert_safe().has_unjustified_assents);
+    early.assert_needs(Rule::AssentEarlyOnlyWithoutAVote);
+}
+
+#[test]
+fn an_early_proposal_by_a_member_that_proposes_two_values() {
+    for scenario in [EQUIVOCATOR, Scenario { has_equivocator: true, ..LIAR }] {
+        let verdict = Scenario { early_proposer: Some(0), ..scenario }.assert_safe();
+        assert!(verdict.has_unjustified_assents && !verdict.has_split_votes);
+    }
+}
+
+#[test]
+fn an_early_proposal_beside_lost_and_old_disks() {
+    let rollback = Scenario { faults: &[&[Fault::Rollback], &[Fault::Reboot]], ..PLAIN };
+    for scenario in [WIPE, WIPED_TWICE, TWO_WIPES, rollback] {
+        assert!(Scenario { early_proposer: Some(1), ..scenario }.assert_safe().has_unjustified_assents);
+    }
 }
 
 #[test]

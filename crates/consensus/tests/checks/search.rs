@@ -12,6 +12,7 @@ use tessellate_wire::{Map, Rng};
 use crate::model::{Model, State, Step};
 use crate::scenarios::Scenario;
 
+#[derive(Default)]
 pub struct Verdict {
     pub states: usize,
     /// States in which a value is chosen after every fault has struck, which shows that the model gets there.
@@ -19,6 +20,8 @@ pub struct Verdict {
     /// Whether two values have had votes under one ballot.
     pub has_split_votes: bool,
     pub has_mixed_votes: bool,
+    /// Whether an early proposal has had enough assents, and no promises yet.
+    pub has_unjustified_assents: bool,
     pub fork: Option<Vec<Step>>,
 }
 
@@ -27,24 +30,14 @@ pub fn check(scenario: &Scenario) -> Verdict {
     let start = model.start();
     let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
     let mut queue = VecDeque::from([start]);
-    let (mut decided_states, mut has_split_votes, mut has_mixed_votes) = (0, false, false);
+    let mut verdict = Verdict::default();
     while let Some(state) = queue.pop_front() {
-        let chosen = model.chosen_values(&state);
-        if chosen > 1 {
+        if verdict.finds_fork_in(&mut model, &state) {
             let back = std::iter::successors(parents[&state], |(parent, _)| parents[parent]);
             let mut fork: Vec<Step> = back.map(|(_, step)| step).collect();
             fork.reverse();
-            return Verdict {
-                states: parents.len(),
-                decided_states,
-                has_split_votes,
-                has_mixed_votes,
-                fork: Some(fork),
-            };
+            return Verdict { states: parents.len(), fork: Some(fork), ..verdict };
         }
-        decided_states += usize::from(chosen == 1 && model.has_suffered_all(&state));
-        has_split_votes |= model.has_split_votes(&state);
-        has_mixed_votes |= model.has_mixed_votes(&state);
         for step in model.steps_from(&state) {
             if let Some(next) = model.take(state, step).map(|next| next.sorted_from(scenario.special_seats()))
                 && let Entry::Vacant(entry) = parents.entry(next)
@@ -54,14 +47,13 @@ pub fn check(scenario: &Scenario) -> Verdict {
             }
         }
     }
-    Verdict { states: parents.len(), decided_states, has_split_votes, has_mixed_votes, fork: None }
+    Verdict { states: parents.len(), ..verdict }
 }
 
 /// For scenarios with too many states to visit: walks at random until nothing more can happen, many times.
 pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
     let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
-    let mut verdict =
-        Verdict { states: 0, decided_states: 0, has_split_votes: false, has_mixed_votes: false, fork: None };
+    let mut verdict = Verdict::default();
     for _ in 0..walks {
         let (mut state, mut path) = (model.start(), Vec::new());
         // A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
@@ -89,13 +81,20 @@ pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
             state = next;
         }
         verdict.states += path.len();
-        verdict.has_split_votes |= model.has_split_votes(&state);
-        verdict.has_mixed_votes |= model.has_mixed_votes(&state);
-        match model.chosen_values(&state) {
-            0 => {}
-            1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),
-            _ => return Verdict { fork: Some(path), ..verdict },
+        if verdict.finds_fork_in(&mut model, &state) {
+            return Verdict { fork: Some(path), ..verdict };
         }
     }
     verdict
+}
+
+impl Verdict {
+    fn finds_fork_in(&mut self, model: &mut Model, state: &State) -> bool {
+        let chosen = model.chosen_values(state);
+        self.decided_states += usize::from(chosen == 1 && model.has_suffered_all(state));
+        self.has_split_votes |= model.has_split_votes(state);
+        self.has_mixed_votes |= model.has_mixed_votes(state);
+        self.has_unjustified_assents |= !model.assented_early(state).is_empty();
+        chosen > 1
+    }
 }

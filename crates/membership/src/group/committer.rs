@@ -11,10 +11,11 @@ use tessellate_group::{
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use tessellate_wire::log::Records;
 use tessellate_wire::parts::ONE_FLIGHT_BYTES;
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, StreamId, Time};
+use tessellate_wire::{DeviceId, Features, Federation, GroupId, Hash, SecretKey, Set, StreamId, Time};
 
 use super::checkpoint::is_checkpoint_due;
 use super::replica::Replica;
@@ -211,7 +212,11 @@ impl Committer {
                 Step::Choose => {}
             }
         }
-        if awaits_lookups || !proposer.is_free_to_choose() {
+        // Relays of release 0.7 ignore an early proposal, and with three in reach it would take a second try anyway.
+        let is_early = proposer.may_propose_early()
+            && host.federation().features.contains(Features::TEAMS)
+            && host.reachable().len() > MAJORITY;
+        if awaits_lookups || !(is_early || proposer.is_free_to_choose()) {
             return;
         }
         let may_refuse = !matches!(style, Style::Reset(_));
@@ -226,7 +231,8 @@ impl Committer {
         let style = if may_refuse && refuses { Style::Plain } else { style };
         self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
         self.offered = build(host, member, &intents, style).map(|value| (slot, value));
-        match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
+        let propose = if is_early { Proposer::propose_early } else { Proposer::propose };
+        match self.offered.as_ref().map(|(_, value)| propose(proposer, now, slot, value.hash())) {
             Some(accept) => self.unsent = accept,
             None => self.decline(host),
         }
