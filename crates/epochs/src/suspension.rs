@@ -28,6 +28,8 @@ pub struct Suspension {
     is_paused: bool,
     /// A relay in touch is late to answer, so records that go to it must wait there for the removal.
     is_overdue: bool,
+    /// It may have answered since.
+    was_overdue: bool,
     /// The node has yet to evict them.
     pub is_new: bool,
 }
@@ -74,9 +76,10 @@ impl<H: Host> Group<'_, H> {
         self.not_suspending(value)
     }
 
-    /// How long the commit has already waited for a relay that has still not answered.
+    /// How long the commit has already waited for a relay that is late, or has still not answered.
     pub fn spent_on_suspension(&self) -> Duration {
-        let unanswered = self.suspension.removal.filter(|(value, _)| !self.not_suspending(*value).is_empty());
+        let is_late = |value| self.suspension.was_overdue || !self.not_suspending(value).is_empty();
+        let unanswered = self.suspension.removal.filter(|(value, _)| is_late(*value));
         unanswered.map_or(Duration::ZERO, |(_, at)| LONGEST_SUSPENSION.min(self.now - at))
     }
 
@@ -94,13 +97,16 @@ impl<H: Host> Group<'_, H> {
         let suspension = &mut self.busy.suspension;
         if std::mem::replace(&mut suspension.is_paused, is_paused) || is_paused {
             suspension.removal = Some((value, self.now));
-            (suspension.ends_at, suspension.is_overdue) = (self.now + LONGEST_SUSPENSION, false);
+            suspension.ends_at = self.now + LONGEST_SUSPENSION;
+            (suspension.is_overdue, suspension.was_overdue) = (false, false);
             suspension.is_new = !is_paused;
         } else if self.now >= suspension.ends_at {
-            (suspension.devices, suspension.removal, suspension.is_overdue) = Default::default();
+            (suspension.devices, suspension.removal, suspension.is_overdue, suspension.was_overdue) =
+                Default::default();
         } else {
             self.suspension.is_overdue =
                 self.now >= since + ASK_AGAIN_AFTER && !self.not_suspending(value).is_empty();
+            self.suspension.was_overdue |= self.suspension.is_overdue;
         }
         if !is_paused {
             self.wake_by(self.now + POLL);

@@ -74,6 +74,11 @@ impl Membership {
         self.roster(host, group).into_iter().flat_map(|roster| roster.devices_behind(rules)).collect()
     }
 
+    /// Whether no device of release 0.7 can write to the group any more.
+    pub fn is_on_sixth_rules(&mut self, host: &mut impl Host, group: GroupId) -> bool {
+        self.roster(host, group).is_some_and(Roster::is_on_sixth)
+    }
+
     /// Whether the group may hold blobs whose ids bind less than 256 bits of their content.
     pub fn takes_short_blob_ids(&mut self, host: &mut impl Host, group: GroupId) -> bool {
         self.roster(host, group).is_none_or(Roster::predates_long_blob_ids)

@@ -2,6 +2,7 @@
 //!
 //! Relays offer each confirmed snapshot until another includes it. So one that covers a deletion is not enough: a
 //! *stale* snapshot, which has raced it and lacks the deletion, stays on offer until a third includes both.
+//! So writers decline to confirm a stale one. From release 0.8 on they do so beside a presented snapshot too.
 
 use std::collections::BTreeMap;
 
@@ -223,9 +224,19 @@ impl Coverage {
         self.lacking(&self.deletions).next().is_some()
     }
 
-    pub fn is_stale(&self, covers: &Heads) -> bool {
-        let reach = Places::of(covers);
-        !reach.includes(&self.deletions) && !self.is_covered(&reach)
+    /// `uncovered` is how far the deletions go that no confirmed snapshot covers.
+    pub fn is_stale(&self, covers: &Heads, uncovered: &Places) -> bool {
+        let (reach, mut hidden) = (Places::of(covers), self.deletions.clone());
+        let presented = self.snapshots.iter().filter(|one| self.is_presented(one.blob));
+        presented.for_each(|one| hidden.extend(uncovered.within(&one.reach)));
+        !reach.includes(&hidden) && !self.is_covered(&reach)
+    }
+
+    /// Whether this snapshot is presented, and includes every other that lacks one of these deletions.
+    pub fn is_unrivalled(&self, blob: BlobId, deletions: &Places) -> bool {
+        let mut presented = self.snapshots.iter().filter(|one| one.blob == blob && self.is_presented(blob));
+        presented
+            .any(|new| new.reach.includes(deletions) && self.lacking(deletions).all(|old| new.includes(old)))
     }
 
     pub fn stage(&self, deletions: &Places) -> Stage {

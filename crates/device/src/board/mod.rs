@@ -55,7 +55,8 @@ use self::kept::Kept;
 use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
-pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
+pub(crate) use self::renewing::Patience;
+pub(crate) use self::residue::{has_come, has_exposed_residue, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::{can_present, is_only_being_checked};
 use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
@@ -213,7 +214,7 @@ impl<D: Document> Board<D> {
     }
 
     /// Returns whether relays keep all that has been deleted from a newcomer.
-    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>, is_hurried: bool) -> bool {
+    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>, patience: Patience) -> bool {
         let awaits_keys = self.awaits_keys(core);
         let Some(full) = &mut self.full else { return true };
         // The newcomer will not get that key either.
@@ -221,7 +222,7 @@ impl<D: Document> Board<D> {
             return full.content.residue.is_empty();
         }
         let (context, witnesses) = (&mut core.context, &mut self.witnesses);
-        full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, is_hurried)
+        full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, patience)
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
     }
 
@@ -244,8 +245,11 @@ impl<D: Document> Board<D> {
         self.feed.cursor.heads().iter().any(|(log, _)| log.is_branch())
     }
 
-    pub fn is_free_of_residue(&self) -> bool {
-        self.has_all_in_reach() && self.full.as_ref().is_some_and(|full| full.content.residue.is_empty())
+    /// Or, if `will_presented_do`, whether a presented snapshot hides it all.
+    pub fn is_free_of_residue(&self, will_presented_do: bool) -> bool {
+        let residue = self.full.as_ref().map(|full| &full.content.residue);
+        self.has_all_in_reach()
+            && residue.is_some_and(|it| it.is_empty() || will_presented_do && it.is_presented_whole())
     }
 
     pub fn end_share(&mut self) {

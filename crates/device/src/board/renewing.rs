@@ -20,6 +20,17 @@ use crate::{EditId, Store};
 /// The pause between the renewals for one share doubles after this many.
 const QUICK_ATTEMPTS: u32 = 3;
 
+/// When a share waits for a second writer to confirm its presented snapshot. That makes writers decline a stale one.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Patience {
+    /// Writers of release 0.7 heed only confirmed snapshots.
+    #[default]
+    Always,
+    /// While a stale one is proposed already, which a writer may be confirming.
+    BesideARival,
+    Never,
+}
+
 #[derive(Default)]
 pub(super) struct Renewing {
     /// A renewal that is due is not tried again before then.
@@ -111,14 +122,13 @@ impl Renewing {
     }
 
     /// Returns whether relays keep all that has been deleted from a newcomer. No wait ever stands in for that.
-    /// `is_hurried` spares the wait for a second writer to check a presented snapshot.
     pub fn prepare_share<S: Store, D>(
         &mut self,
         context: &mut Context<S>,
         content: &mut Content<D>,
         snapshotting: &mut Snapshotting,
         witnesses: &mut Witnesses,
-        is_hurried: bool,
+        patience: Patience,
     ) -> bool {
         let (residue, now, topic) = (&mut content.residue, context.now(), Topic::Board(content.board));
         let share = self.share.get_or_insert_with(|| {
@@ -161,6 +171,12 @@ impl Renewing {
         let (is_proposed, is_presented) = match share.places.as_ref().map(|it| residue.coverage.stage(it)) {
             None => return false,
             Some(Stage::Hidden) => return has_read_all,
+            Some(Stage::Proposed(blob))
+                if patience == Patience::BesideARival
+                    && share.places.as_ref().is_some_and(|it| residue.coverage.is_unrivalled(blob, it)) =>
+            {
+                return has_read_all;
+            }
             Some(Stage::Proposed(blob)) => (true, residue.coverage.is_presented(blob)),
             Some(Stage::Exposed) => (residue.is_proposed(), false),
         };
@@ -171,7 +187,7 @@ impl Renewing {
             // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
             let wait =
                 context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
-            let is_overdue = is_hurried
+            let is_overdue = patience == Patience::Never
                 || share.has_awaited_confirmation && is_presented
                 || context.is_due(topic, *self.proposed_at.get_or_insert(now) + wait)
                 // Two sharers cannot tell what each other's marks cover, and would take turns to begin the wait anew.

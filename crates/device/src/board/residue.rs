@@ -166,6 +166,17 @@ pub(crate) fn has_residue<S: Store>(rows: &crate::rows::Rows<S>, board: BoardId)
     rows.get(&Table::Residue.of_board(board)).is_some_and(|schedule: Schedule| schedule.since_s.is_some())
 }
 
+/// The same, unless a presented snapshot covers it all.
+pub(crate) fn has_exposed_residue<S: Store>(rows: &crate::rows::Rows<S>, board: BoardId) -> bool {
+    let is_presented = |blob| {
+        rows.get(&Table::Coverage.of_board(board))
+            .is_some_and(|coverage: Coverage| coverage.is_presented(blob))
+    };
+    rows.get(&Table::Residue.of_board(board)).is_some_and(|schedule: Schedule| {
+        schedule.since_s.is_some() && !schedule.covering.is_some_and(is_presented)
+    })
+}
+
 /// Whether the date has come. If not, the board is attended to then.
 pub(crate) fn has_come<S: Store>(context: &mut Context<S>, board: BoardId, due_s: u64) -> bool {
     let left = Duration::from_secs(due_s.saturating_sub(context.calendar.best_guess()));
@@ -224,6 +235,20 @@ impl Residue {
     /// Whether a snapshot that covers all of it waits for its confirmation.
     pub fn is_proposed(&self) -> bool {
         self.schedule.covering.is_some()
+    }
+
+    /// Whether that snapshot is presented, and no other stands in its way.
+    pub fn is_presented_whole(&self) -> bool {
+        let deletions = self.deletions().filter(|_| self.is_placed());
+        self.schedule
+            .covering
+            .zip(deletions)
+            .is_some_and(|(blob, all)| self.coverage.is_unrivalled(blob, &all))
+    }
+
+    /// Whether a snapshot that covers this would show newcomers what another keeps from them.
+    pub fn would_expose(&self, covers: &Heads) -> bool {
+        self.coverage.is_stale(covers, &self.through)
     }
 
     pub fn snapshot_bytes(&self) -> u64 {

@@ -80,7 +80,7 @@ enum Outcome {
     Agreed,
     /// This one cannot be had or confirmed, and a new one could.
     Overtaken,
-    /// It would give newcomers what a confirmed one keeps from them. The next renewal replaces it.
+    /// It would give newcomers what a confirmed or presented one keeps from them. The next renewal replaces it.
     Stale,
     Failed,
 }
@@ -420,7 +420,7 @@ fn would_expose<D>(content: &Content<D>, feed: &Feed, folding: &Folding) -> bool
     let covers = if mark_in(&notice.covers).is_some() { &folding.covers } else { &notice.covers };
     !covers.is_empty()
         && notice.round().number <= content.footing.round
-        && content.residue.coverage.is_stale(covers)
+        && content.residue.would_expose(covers)
         && feed.cursor.heads().iter().chain(covers).all(|(log, _)| !log.is_branch())
 }
 

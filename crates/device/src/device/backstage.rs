@@ -19,7 +19,7 @@ use crate::{Document, Edits, Event, Store};
 
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
 pub(super) const AT_ONCE: usize = 4;
-/// For an add or a link that has stopped waiting for a second writer, and so is held up only by round trips.
+/// For an add or a link that does not wait for a second writer, and so is held up only by round trips.
 /// As many more places are for boards that a newcomer waits for.
 pub(super) const HURRIED_AT_ONCE: usize = 16;
 

@@ -7,7 +7,7 @@ use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
 use super::backstage::AT_ONCE;
-use crate::board::{Board, has_come};
+use crate::board::{Board, Patience, has_come};
 use crate::context::{Context, Standing};
 use crate::membership::Role;
 use crate::reading::listed::Listed;
@@ -28,6 +28,7 @@ pub(crate) struct Sharing {
     pub(super) well_spent: Duration,
     /// Its space has waited long enough for confirmations.
     is_hurried: bool,
+    patience: Patience,
     /// The board has deleted content, and edits that the device has no key for.
     awaits_keys: bool,
 }
@@ -63,8 +64,9 @@ impl<S: Store> Context<S> {
             .collect()
     }
 
+    /// Whether it waits for no second writer, as a rule.
     pub(super) fn is_sharing_in_a_hurry(&self, board: BoardId) -> bool {
-        self.is_sharing(board) && self.sharing[&board].is_hurried
+        self.is_sharing(board) && self.sharing[&board].patience != Patience::Always
     }
 
     /// The board is prepared for the wishes before this one.
@@ -116,13 +118,19 @@ impl<S: Store, D: Document> Device<S, D> {
         if context.link.relay().is_none() && !is_needless {
             return;
         }
+        let is_on_sixth = self.core.membership.is_on_sixth_rules(context, id.group);
         // When many groups are shared at once, a wait for each one's absent writers would add up to minutes.
         let queued = self.awaiting_backstage.iter().filter(|it| it.is_first() && context.is_sharing(**it));
-        if id.is_first() && queued.take(AT_ONCE).count() == AT_ONCE {
+        if !is_on_sixth && id.is_first() && queued.take(AT_ONCE).count() == AT_ONCE {
             context.hurry_sharing(id);
         }
-        let is_hurried = context.is_sharing_in_a_hurry(id);
         let sharing = context.sharing.entry(id).or_default();
+        sharing.patience = match (sharing.is_hurried, is_on_sixth) {
+            (true, _) => Patience::Never,
+            (false, true) => Patience::BesideARival,
+            (false, false) => Patience::Always,
+        };
+        let patience = sharing.patience;
         let listings = || Listed::load(&context.rows, id).map(|listed| listed.listings);
         let (asked, began, listings) =
             *sharing.serving.get_or_insert_with(|| (sharing.asked, now, listings()));
@@ -130,7 +138,7 @@ impl<S: Store, D: Document> Device<S, D> {
             || match self.boards.get_mut(&id) {
                 // A liar's stories can keep every fold from ending, and it could hand out the records anyway.
                 Some(board) => {
-                    board.prepare_share(&mut self.core, is_hurried)
+                    board.prepare_share(&mut self.core, patience)
                         || board.has_stories() && self.core.context.is_overdue(topic, began + SHARED_WITHIN)
                 }
                 None => (self.open_backstage_or_retry(id), false).1,
@@ -143,7 +151,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if is_over {
             let context = &mut self.core.context;
-            let is_clean = self.boards.get(&id).is_some_and(Board::is_free_of_residue);
+            let is_clean = self.boards.get(&id).is_some_and(|board| board.is_free_of_residue(is_on_sixth));
             let sharing = context.sharing.entry(id).or_default();
             (sharing.done, sharing.serving) = (asked, None);
             sharing.well_spent = if is_clean { now - began } else { Duration::ZERO };

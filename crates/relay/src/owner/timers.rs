@@ -96,7 +96,7 @@ pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
 pub const LIFT_ASKED_EVERY: Duration = Duration::from_secs(1);
 /// It has waited this long: other admins are asked besides the one that added it. Its device leaves the relay after 6 s.
 /// An embargo has seen no lift for this long: an admin is asked at each epoch, and so is each that connects.
-pub const LIFT_WITHIN: Duration = Duration::from_secs(3);
+pub const LIFT_WITHIN: Duration = Duration::from_secs(2);
 /// The next of those is asked, since one may be asleep or of an earlier release.
 pub const NEXT_ADMIN_AFTER: Duration = Duration::from_secs(10);
 /// A full group's next closed board that may free space gets a snapshot.

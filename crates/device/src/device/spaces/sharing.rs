@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
-use crate::board::{can_present, has_residue};
+use crate::board::{can_present, has_exposed_residue, has_residue};
 use crate::device::backstage::{AT_ONCE, HURRIED_AT_ONCE};
 use crate::reading::listed::Listed;
 use crate::reading::lists::Lists;
@@ -48,7 +48,8 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(boards) = &mut share.boards {
             let is_hurried = context.is_overdue(topic, share.until);
             // A few at a time, even of open boards, since a confirmer can open no more and is not waited for long.
-            let turn = boards.len().saturating_sub(if is_hurried { HURRIED_AT_ONCE } else { AT_ONCE })..;
+            let is_quick = is_hurried || self.core.membership.is_on_sixth_rules(context, group);
+            let turn = boards.len().saturating_sub(if is_quick { HURRIED_AT_ONCE } else { AT_ONCE })..;
             let is_done = |id: &mut BoardId| context.may_share_board(*id, share.wishes - 1);
             let done = Vec::from_iter(boards.extract_if(turn, is_done));
             if !done.is_empty() {
@@ -124,8 +125,8 @@ impl<S: Store, D: Document> Device<S, D> {
             let is_as_shared =
                 || Listed::load(rows, *id).is_some_and(|it| it.shared_after == Some(it.listings));
             self.boards.contains_key(id)
-                || has_residue(rows, *id)
-                || !is_read_through(rows, *id) && !is_as_shared()
+                || has_exposed_residue(rows, *id)
+                || (has_residue(rows, *id) || !is_read_through(rows, *id)) && !is_as_shared()
         };
         let proven = Listed::of_group(rows, group).into_iter().filter(|(_, listed)| listed.is_proven);
         let mut all = touched_boards(rows, group);

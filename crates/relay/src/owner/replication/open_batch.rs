@@ -51,7 +51,7 @@ pub struct Leaf {
     pub session: Option<u64>,
     pub is_excepted: bool,
     pub is_stale: bool,
-    pub is_chunk: bool,
+    pub awaits_settling: bool,
 }
 
 impl OpenBatch {
@@ -155,7 +155,7 @@ mod tests {
                 session: None,
                 is_excepted: false,
                 is_stale: false,
-                is_chunk: false,
+                awaits_settling: false,
             };
             batch.push(
                 entry,

@@ -70,7 +70,7 @@ struct Author {
     session: u64,
     leaves: SmallVec<[u16; 8]>,
     is_told: bool,
-    /// It has sent a chunk. What names the blob may leave only after the last receipt.
+    /// It has sent a chunk or a lift. What names the blob, or ends the add, must wait for the last receipt.
     awaits_settling: bool,
     /// The fewest relays that cover any of its leaves.
     signers: usize,
@@ -255,7 +255,7 @@ impl Origin {
             session,
             is_excepted: except.contains(&leaf),
             is_stale: stale.contains(&leaf),
-            is_chunk: matches!(topic, Topic::Blob(..)),
+            awaits_settling: matches!(topic, Topic::Blob(..) | Topic::Lifts(_)),
         });
         let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
@@ -470,7 +470,7 @@ impl Origin {
             session: own[0].0,
             leaves: own.iter().map(|(_, leaf)| *leaf).collect(),
             is_told: false,
-            awaits_settling: own.iter().any(|(_, leaf)| leaves[usize::from(*leaf)].is_chunk),
+            awaits_settling: own.iter().any(|(_, leaf)| leaves[usize::from(*leaf)].awaits_settling),
             signers: 0,
         });
         // A device that resends the very same records makes the same root. The newer batch takes over, with the
