@@ -77,7 +77,9 @@ impl<H: Host> Group<'_, H> {
         }
         // A rival has been validated since. The two must not take turns at that.
         let has_rival = pending.was_validated && self.learner.validated(&choice.value).is_none();
-        if self.is_recovered() && verdict.is_ok() && !has_rival && self.is_valid(choice.value, value) {
+        let may_assent =
+            self.is_recovered() && verdict.is_ok() && !has_rival && self.objection(value).is_none();
+        if may_assent && self.is_valid(choice.value, value) {
             pending.was_validated = true;
             self.start_check(choice.value);
             if self.may_assent(&choice, pending.came_at) {

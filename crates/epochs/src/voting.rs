@@ -491,7 +491,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Why no new epoch may have this value, though it could have been valid once.
-    fn objection(&self, value: &Value) -> Option<&'static str> {
+    pub fn objection(&self, value: &Value) -> Option<&'static str> {
         let header = EpochValue::header_of(value).ok()?;
         if header.rules < BASE_RULES {
             return Some("it is made under outdated rules");

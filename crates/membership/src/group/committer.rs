@@ -33,6 +33,9 @@ const FAILED_TURNS_PER_RELAY: u32 = 3;
 /// A turn that asks this often for promises has not lost a race, and fails twice over.
 const STALLED_PREPARES: u32 = 3;
 
+/// In a larger group an epoch is dear and changes come in bursts, which the wait for promises gathers into fewer epochs.
+const MAX_USERS_FOR_EARLY: usize = 32;
+
 /// A checkpoint that is larger would leave its Welcome no room in a frame.
 const MAX_CHECKPOINT_BYTES: usize = MAX_FRAME_BYTES / 8 * 7;
 
@@ -78,6 +81,16 @@ struct Turn {
     has_skipped: bool,
     prepares: u32,
     rehearse_at: Option<Time>,
+}
+
+impl Turn {
+    /// Relays of release 0.7 ignore one, and with three in reach it would need a second try. A large one gains little.
+    fn is_worth_an_early_proposal(&self, host: &dyn Host, member: &Member) -> bool {
+        host.federation().features.contains(Features::TEAMS)
+            && host.reachable().len() > MAJORITY
+            && member.roster().users().nth(MAX_USERS_FOR_EARLY).is_none()
+            && self.intents.iter().map(|intent| intent.record().len()).sum::<usize>() <= ONE_FLIGHT_BYTES / 2
+    }
 }
 
 impl Committer {
@@ -212,10 +225,9 @@ impl Committer {
                 Step::Choose => {}
             }
         }
-        // Relays of release 0.7 ignore an early proposal, and with three in reach it would take a second try anyway.
         let is_early = proposer.may_propose_early()
-            && host.federation().features.contains(Features::TEAMS)
-            && host.reachable().len() > MAJORITY;
+            && !self.vetting.is_waiting()
+            && turn.is_worth_an_early_proposal(host, member);
         if awaits_lookups || !(is_early || proposer.is_free_to_choose()) {
             return;
         }

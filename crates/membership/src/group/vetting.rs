@@ -91,6 +91,11 @@ impl Vetting {
         }
     }
 
+    /// Whether a lookup is under way.
+    pub fn is_waiting(&self) -> bool {
+        self.cases.values().any(|case| !case.unanswered.is_empty())
+    }
+
     pub fn verdict(&self, roster: &Roster, intent: &Intent, committer: DeviceId) -> Verdict {
         let is_by_code = roster.seat(committer).is_some_and(|seat| seat.kind == SeatKind::Code);
         match self.guest {

@@ -254,8 +254,11 @@ fn a_commit_takes_that_date_promptly_in_every_run() {
 fn change_groups_of_cells_with_two_dates(setup: Setup) {
     let mut world = World::with(Setup { owners: [2; 5], ..setup });
     let [ann, bob] = world.add_users();
-    let groups: Vec<_> = (0..6).map(|_| world.group_of(ann, &[bob])).collect();
+    let mut groups: Vec<_> = (0..6).map(|_| world.group_of(ann, &[bob])).collect();
     let voter = |world: &World, seat, group: &GroupId| world.federation().owner(relay(seat), group.shard());
+    while groups.iter().all(|group| voter(&world, 0, group) == voter(&world, 0, &groups[0])) {
+        groups.push(world.group_of(ann, &[bob]));
+    }
     let late = groups.iter().find(|group| voter(&world, 0, group).number == 1).expect("a group is there");
     let other = groups.iter().find(|group| voter(&world, 0, group).number == 0).expect("a group is there");
     (0..3).for_each(|seat| world.jump_clock(voter(&world, seat, late), -DAY_S, ms(0)));

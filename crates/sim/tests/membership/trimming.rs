@@ -116,6 +116,8 @@ fn devices_that_were_away_read_and_write_with_nobody_else_online() {
     let epoch = world.epoch(ann, group);
     world.destroy(ann);
 
+    // Their keys are old enough for that.
+    world.device_config.membership.rotate_after = None;
     for device in [rotated, joined, invited] {
         world.start(device);
         ["old", "in a dropped epoch", "new"].into_iter().for_each(|key| world.await_key(device, group, key));
