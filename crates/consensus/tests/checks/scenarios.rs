@@ -98,7 +98,8 @@ impl Scenario {
 
     /// Up to one fault, every state is visited. `MODEL_WALKS` sets how hard the rest are sampled.
     fn search(&self) -> Verdict {
-        let is_odd = self.has_equivocator && !self.has_liar || self.early_proposer.is_some() && !self.faults.is_empty();
+        let is_odd = self.has_equivocator && !self.has_liar
+            || self.early_proposer.is_some() && !self.faults.is_empty();
         let faults = self.faults.concat().len() + usize::from(is_odd);
         let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
         if faults <= 1 { check(self) } else { sample(self, walks) }

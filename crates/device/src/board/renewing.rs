@@ -171,9 +171,9 @@ impl Renewing {
         let (is_proposed, is_presented) = match share.places.as_ref().map(|it| residue.coverage.stage(it)) {
             None => return false,
             Some(Stage::Hidden) => return has_read_all,
-            Some(Stage::Proposed(blob))
+            Some(Stage::Proposed(_))
                 if patience == Patience::BesideARival
-                    && share.places.as_ref().is_some_and(|it| residue.coverage.is_unrivalled(blob, it)) =>
+                    && share.places.as_ref().is_some_and(|it| residue.is_presented_through(it)) =>
             {
                 return has_read_all;
             }

@@ -78,6 +78,8 @@ pub(super) struct Residue {
     /// Where snapshots' notices lie, without those that repeat the last one.
     notices: Places,
     last_notice: Option<(Stance, BlobId)>,
+    /// The last presented snapshot, if its notice names every log. Other writers cannot tell what a mark covers.
+    plainly_presented: Option<BlobId>,
     pub last_own: Option<EditId>,
 }
 
@@ -219,6 +221,7 @@ impl Residue {
             has_ended: false,
             notices: Places::default(),
             last_notice: None,
+            plainly_presented: None,
             last_own: None,
         }
     }
@@ -237,13 +240,14 @@ impl Residue {
         self.schedule.covering.is_some()
     }
 
-    /// Whether that snapshot is presented, and no other stands in its way.
+    /// Whether a presented snapshot hides these deletions, and writers will decline any other that does not.
+    pub fn is_presented_through(&self, deletions: &Places) -> bool {
+        self.plainly_presented.is_some_and(|blob| self.coverage.is_unrivalled(blob, deletions))
+    }
+
+    /// The same for all of it.
     pub fn is_presented_whole(&self) -> bool {
-        let deletions = self.deletions().filter(|_| self.is_placed());
-        self.schedule
-            .covering
-            .zip(deletions)
-            .is_some_and(|(blob, all)| self.coverage.is_unrivalled(blob, &all))
+        self.is_placed() && self.deletions().is_some_and(|all| self.is_presented_through(&all))
     }
 
     /// Whether a snapshot that covers this would show newcomers what another keeps from them.
@@ -404,6 +408,9 @@ impl Residue {
         cursor: &Cursor,
     ) {
         let (is_last, date) = (self.schedule.proposal == Some(notice.blob), context.calendar.best_guess());
+        if stance == Stance::Presents {
+            self.plainly_presented = mark_in(&notice.covers).is_none().then_some(notice.blob);
+        }
         let is_presented = stance == Stance::Presents && self.coverage.is_presented(notice.blob);
         if is_last && (stance == Stance::Proposes || is_presented) {
             return;

@@ -12,6 +12,7 @@ mod cuts;
 mod dates;
 mod devices;
 mod disputes;
+mod early_proposals;
 mod effects;
 mod faulty;
 mod forgotten_epochs;
