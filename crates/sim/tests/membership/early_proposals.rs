@@ -48,7 +48,7 @@ fn each_of_many_lone_changes_takes_one_exchange_once_the_feature_is_on() {
     for (features, proposal) in [(Features::of_federation(), "early"), (Features::SAFEGUARDS, "accept")] {
         let (mut world, members, group) = scene(Setup { features, ..Setup::new(1) });
         let requests = watch_requests(&mut world);
-        for member in members.into_iter().chain(members.into_iter().rev().skip(1)) {
+        for member in members.into_iter().rev().chain(members.into_iter().skip(1)) {
             let began = world.now();
             world.commit(member, group, Change::Rotate);
             assert_eq!(world.now() - began < ms(450), proposal == "early", "{:?}", world.now() - began);
@@ -60,7 +60,7 @@ fn each_of_many_lone_changes_takes_one_exchange_once_the_feature_is_on() {
 
 #[test]
 fn an_early_proposal_that_relays_ignore_is_made_again_with_its_promises() {
-    let (mut world, [ann, ..], group) = scene(Setup::new(2));
+    let (mut world, [_, ann, ..], group) = scene(Setup::new(2));
     let requests = watch_requests(&mut world);
     world.tamper(|packet| match between_relays(packet) {
         Some(EpochPeerMessage::Accept { accept, .. }) if accept.promises.is_empty() => Fate::Drop,
