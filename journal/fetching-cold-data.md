@@ -33,6 +33,11 @@ The waits are the live editors' seen p99 above the links, in ms. Every run was v
 - The cold node used 0.52 to 0.63 cores against 0.48, and 43 MiB more. Its main thread computed for 20% of the time against 25%, since the lookups have moved.
 - Saved p99 was 23 to 35 ms in five of the last row's six phases. In one cold phase it was 301, while syncs on the shared disk took five times as long at all five nodes. Calm phases of that run had up to 159.
 
+With 400 MiB of ballast in each store and the default cache, one run gave 6.8 ms warm and 6.0 cold.
+
+We also played `faults` at a tenth of its load and half its length, with all five stores cold and 2 ms reads. Seen p99 in its calm phase was 7.5 ms in two runs, and 23 without fetching. In the phases with faults, cold stores made no clear difference.
+Both runs had one violation, and so had a run without the two disk faults: a member was added again just before three relays died, and its edits were saved only after they came back.
+
 ## Decisions
 
 **A warm store fetches nothing.** The first design parked every request whose topic was not loaded. At the peak that is each routine question about an idle board, and each would cost a second thread's waking and a turn.
@@ -58,6 +63,7 @@ A third of the seeds have cold relays, with fetches of up to 400 ms that read at
 ## What is left
 
 - **Changes of members** read seats, certificates and values that no guess names, and trims, erasures, moves and the pledges' review read on the main thread too. So do a session's end and directories of over 64 KiB.
+- **Faults bring many reads that nobody foresees.** In that run of `faults`, 0.04 to 0.28 reads blocked for each edit, and none while all was calm. The commonest were scans of the pledges' rows and `hash_at`, which reads a chunk to find one hash. Fetch those next.
 - **A stranger can have the threads read a large row again and again.** The limit on heavy reads counts only the main thread's.
 - **Rows together, and merged chunks.** A subscription looks up about twelve rows. Filters answer for most, and the spans, standing, seat and usage are in four blocks. Putting those in one needs a new format. It would now save only the disk's time, and none of the main thread's, so we have not built it, nor the merging of chunks.
 - **The half-hour run** has not been made. `workloads/full/large-store.toml` describes it. Its ballast has logs and seats but no epochs, so the table of standings stays small, and relays may refuse to refill it.
