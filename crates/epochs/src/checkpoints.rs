@@ -39,6 +39,7 @@ impl<H: Host> Group<'_, H> {
 
     /// Leaves the rows as following every epoch would have, as far as anything still depends on them.
     pub fn install_checkpoint(&mut self, checkpoint: Epoch, advance: Advance) {
+        self.note_keeping(&advance.state.roster);
         let (id, choice, skipped_from) = (self.id, checkpoint.certificate.choice, self.slot());
         let (roster, standing, mut horizon) =
             (&advance.state.roster, advance.steps[0].standing, self.horizon());

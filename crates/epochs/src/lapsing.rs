@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tessellate_group::Roster;
 use tessellate_relay_base::rows::Table;
+use tessellate_storage::Store;
 use tessellate_wire::GroupId;
 
 use super::busy::Group;
@@ -32,16 +33,21 @@ impl Epochs {
     }
 }
 
+/// A lapse is stored in the group's standing alone.
+pub fn as_it_stands(store: &dyn Store, roster: Roster) -> Roster {
+    let has_lapsed = || rows::STANDING.get(store, roster.group(), &()).is_some_and(|it| it.is_deleted);
+    if roster.kept_until().is_some() && has_lapsed() { roster.lapsed() } else { roster }
+}
+
 impl<H: Host> Group<'_, H> {
-    /// Call it before the roster of a new epoch is stored.
+    /// Call it with the newest roster of some epochs, before they are stored.
     pub fn note_keeping(&mut self, roster: &Roster) {
-        let (id, has_lapsed) = (self.id, self.roster().is_some_and(|held| held.is_deleted()));
-        let store = self.host.store();
+        let (id, store) = (self.id, self.host.store());
         if let Some(until) = roster.kept_until() {
             KEPT.put(store, id, &(), &until);
         }
         // Other relays had a later epoch after all.
-        if has_lapsed {
+        if rows::STANDING.get(store, id, &()).is_some_and(|held| held.is_deleted) {
             for (device, seat) in seat_rows(roster, Vec::new()) {
                 rows::SEATS.put(store, id, &device, &seat);
             }
@@ -64,7 +70,6 @@ impl<H: Host> Group<'_, H> {
             rows::SEATS.put(store, id, &device, &seat);
         }
         rows::STANDING.put(store, id, &(), &standing);
-        rows::ROSTERS.put(store, id, &(), &roster);
         KEPT.delete(store, id, &());
         self.roster = Some(Arc::new(roster));
         self.drop_welcomes();

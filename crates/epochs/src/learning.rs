@@ -308,6 +308,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
+        self.note_keeping(&advance.state.roster);
         let (id, unix_s) = (self.id, self.host.clock().unix_s);
         let newest = epochs.last().expect("a job has at least one value").certificate.choice;
         let (mut acceptor, mut vacated) = (self.row.acceptor.clone(), BTreeSet::new());
@@ -373,7 +374,6 @@ impl<H: Host> Group<'_, H> {
 
     /// Moves on to the slot after `newest`.
     pub fn finish_install(&mut self, acceptor: Acceptor, state: State, newest: Choice) {
-        self.note_keeping(&state.roster);
         let (id, store) = (self.id, self.host.store());
         Part::Observer.write(store, id, &state.rows[0]);
         Part::Roster.write(store, id, &state.rows[1]);

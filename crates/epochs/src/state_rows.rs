@@ -10,6 +10,7 @@ use tessellate_relay_base::rows::{Table, parse};
 use tessellate_storage::Store;
 use tessellate_wire::GroupId;
 
+use super::lapsing::as_it_stands;
 use super::{Epochs, Host, difference, rows};
 
 /// Smaller rows are always written whole, so reading one takes no second look.
@@ -86,7 +87,7 @@ impl Stored {
 }
 
 pub fn roster(store: &dyn Store, group: GroupId) -> Option<Roster> {
-    Part::Roster.read(store, group).map(|stored| parse(&stored.whole()))
+    Part::Roster.read(store, group).map(|stored| as_it_stands(store, parse(&stored.whole())))
 }
 
 impl Epochs {
@@ -99,13 +100,15 @@ impl Epochs {
         let held =
             kept.iter().position(|roster| roster.group() == group).and_then(|place| kept.remove(place));
         let is_newest = |roster: &Arc<Roster>| {
-            rows::STANDING.get(store, group, &()).is_some_and(|it| it.epoch == roster.epoch())
+            rows::STANDING
+                .get(store, group, &())
+                .is_some_and(|it| (it.epoch, it.is_deleted) == (roster.epoch(), roster.is_deleted()))
         };
         let roster = match held.filter(is_newest) {
             Some(roster) => roster,
             None => {
                 let whole = Part::Roster.read(store, group)?.whole();
-                let roster = Arc::new(parse(&whole));
+                let roster = Arc::new(as_it_stands(store, parse(&whole)));
                 if whole.len() < LARGE_BYTES {
                     return Some(roster);
                 }

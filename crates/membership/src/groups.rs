@@ -106,6 +106,14 @@ impl Groups {
         }
     }
 
+    /// For work that must miss no group, however many invitations there are.
+    pub fn unpark_all(&mut self, host: &mut dyn Host) {
+        for (group, Parked { invited_unix_s, .. }) in host.rows().all::<GroupId, _>(Table::Parked) {
+            host.rows_mut().delete(Table::Parked.of(&group));
+            self.touch_or_add(group).handle_invitation(invited_unix_s);
+        }
+    }
+
     pub fn touch_where(&mut self, wanted: impl Fn(&Group) -> bool) -> impl Iterator<Item = &mut Group> {
         self.all.values_mut().map(|entry| &mut entry.group).filter(move |group| wanted(group)).inspect(
             |group| {

@@ -100,8 +100,9 @@ impl Membership {
             };
             match checked {
                 Ok(()) => {
+                    self.groups.unpark_all(host);
                     let groups = self.groups.touch_where(Group::may_be_owned);
-                    it.visits = Some(groups.map(|group| (group.id(), group.begin_visit())).collect());
+                    it.visits = Some(groups.map(|group| (group.id(), Visit::default())).collect());
                 }
                 Err(why) => self.end_offboarding(host, change, Part::Refused(why)),
             }
@@ -109,6 +110,10 @@ impl Membership {
     }
 
     pub(super) fn end_offboardings(&mut self, host: &mut dyn Host) {
+        for visits in self.shared.offboardings.0.values_mut().flat_map(|it| &mut it.visits) {
+            // An invitation is dropped once relays have denied it for a month.
+            visits.retain(|group, _| self.groups.get(*group).is_some());
+        }
         let is_over = |it: &Offboarding| it.visits.as_ref().is_some_and(BTreeMap::is_empty);
         let over = self.shared.offboardings.0.iter().filter(|(_, it)| is_over(it));
         for (change, has_found_owned) in Vec::from_iter(over.map(|(id, it)| (*id, it.has_found_owned))) {

@@ -22,6 +22,12 @@ pub(super) const AT_ONCE: usize = 4;
 /// For an add or a link that does not wait for a second writer, and so is held up only by round trips.
 /// As many more places are for boards that a newcomer waits for.
 pub(super) const HURRIED_AT_ONCE: usize = 16;
+/// The same when many groups are shared at once. Each first board keeps its place for about a second of round trips.
+const GROUPS_AT_ONCE: usize = 64;
+
+fn hurried_places(id: BoardId) -> usize {
+    if id.is_first() { GROUPS_AT_ONCE } else { HURRIED_AT_ONCE }
+}
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(
@@ -97,7 +103,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &self.core.context;
         let free = match self.awaiting_backstage.first() {
             Some(id) if context.is_sharing_in_a_hurry(*id) => {
-                HURRIED_AT_ONCE.saturating_sub(context.backstage.len())
+                hurried_places(*id).saturating_sub(context.backstage.len())
             }
             Some(_) => self.free_places(),
             None => 0,
@@ -125,7 +131,7 @@ impl<S: Store, D: Document> Device<S, D> {
             return true;
         }
         let (context, taken) = (&self.core.context, self.core.context.backstage.len());
-        let is_hurried = context.is_sharing_in_a_hurry(id) && taken < HURRIED_AT_ONCE
+        let is_hurried = context.is_sharing_in_a_hurry(id) && taken < hurried_places(id)
             || context.embargoes.is_wanted(id) && taken < 2 * HURRIED_AT_ONCE;
         if !self.is_followed_index(id) && self.free_places() == 0 && !is_hurried {
             if self.awaiting_backstage.is_empty() {

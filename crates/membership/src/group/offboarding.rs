@@ -14,7 +14,7 @@ use crate::changes::Part;
 use crate::offboarding::Offboarding;
 use crate::question::Question;
 use crate::retry::Retry;
-use crate::{ChangeId, Error, Refused, Status};
+use crate::{ChangeId, Error, Host, Refused, Status};
 
 /// Another admin's changes can supersede the owner's.
 const MAX_ATTEMPTS: u8 = 8;
@@ -22,6 +22,9 @@ const QUESTIONS_PER_RELAY: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Visit {
+    /// While the device has no seat: the relay that it asks for one, and the first that has denied it.
+    seeks_at: Option<RelayId>,
+    denier: Option<RelayId>,
     question: Option<Question>,
     retry: Retry,
     is_roster_confirmed: bool,
@@ -42,13 +45,6 @@ impl Group {
     /// The device may not have heard that its user has been made the owner.
     pub fn may_be_owned(&self) -> bool {
         self.is_seated() || self.info().status != Status::Deleted && self.may_be_users()
-    }
-
-    pub fn begin_visit(&mut self) -> Visit {
-        if !self.is_seated() {
-            self.sync();
-        }
-        Visit::default()
     }
 
     pub(super) fn advance_offboardings(&mut self, context: &mut Context) -> Option<Time> {
@@ -91,7 +87,11 @@ impl Group {
             Status::Forked if is_owned => return failed(&Error::Forked),
             Status::Removed if is_owned && context.account.is_revoked() => return failed(&Reason::Revoked),
             Status::Creating => return Step::Waiting(None),
-            Status::Joining | Status::Removed if self.awaits_seat() => return Step::Waiting(None),
+            Status::Joining | Status::Removed
+                if self.summary.invited_unix_s.is_some() || self.awaits_seat() =>
+            {
+                return self.look_for_seat(context.host, visit);
+            }
             Status::Member if self.has_lapsed(context.host) => {
                 offboarding.has_found_owned |= is_owned;
                 return Step::Ended(Part::Done);
@@ -150,6 +150,25 @@ impl Group {
             _ => {}
         }
         Step::Waiting(None)
+    }
+
+    /// One relay could hide the Welcome, so it takes two to deny an invitation.
+    fn look_for_seat(&mut self, host: &mut dyn Host, visit: &mut Visit) -> Step {
+        let Some(relay) = host.relay() else { return Step::Waiting(None) };
+        if visit.seeks_at.replace(relay) != Some(relay) {
+            self.sync();
+        }
+        if self.awaits_seat() {
+            return Step::Waiting(None);
+        }
+        if visit.denier.is_some_and(|first| first != relay) {
+            return Step::Ended(Part::Done);
+        }
+        visit.denier = Some(relay);
+        if visit.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            host.report_stuck();
+        }
+        Step::Waiting(Some(visit.retry.at()))
     }
 
     /// A witness that names a newer epoch makes the device fetch it, and counts from then on.

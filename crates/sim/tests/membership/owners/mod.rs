@@ -2,6 +2,7 @@
 
 mod deletion;
 mod offboarding;
+mod seeded;
 
 use tessellate_device::membership::{Change, Enrolment, Error, Role, Status};
 use tessellate_group::Reason;

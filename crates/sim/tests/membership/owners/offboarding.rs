@@ -3,13 +3,13 @@
 use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::epoch::{Denial, EpochReply};
 use tessellate_wire::{GroupId, UserId};
 
 use super::{await_status, owned_group, pass_days};
 use crate::support::{Membership, seconds};
 
-fn offboard(world: &mut World, owner: Dev, user: UserId, successor: UserId) -> ChangeId {
+pub fn offboard(world: &mut World, owner: Dev, user: UserId, successor: UserId) -> ChangeId {
     let asked =
         world.act(owner, |core| core.with_membership(|it, host| it.offboard(host, user, Some(successor))));
     asked.unwrap()
@@ -116,6 +116,36 @@ fn a_relay_that_hides_an_add_does_not_keep_the_user_in() {
     let change = offboard(&mut world, company, leaver, heir);
     world.await_outcome(company, change).unwrap();
     await_status(&mut world, bob, group, Status::Removed);
+}
+
+#[test]
+fn nor_does_one_that_denies_the_owners_seat() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    world.kill(company);
+    let group = owned_group(&mut world, ann, company, &[bob]);
+    let ended = world.group_of(ann, &[]);
+    world.commit(ann, ended, world.adding(&[company]));
+    world.commit(ann, ended, world.removing(company));
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        let is_of_group = format!("{:?}", packet.message).contains(&format!("{group:?}"));
+        match &mut packet.message {
+            _ if packet.from.relay() != Some(relay(0)) || packet.to != company.into() => Fate::Deliver,
+            Message::ToDevice(ToDevice::Epoch { reply, .. }) => {
+                *reply = EpochReply::Denied(Denial::NotMember { epoch: None });
+                Fate::Deliver
+            }
+            _ if is_of_group => Fate::Drop,
+            _ => Fate::Deliver,
+        }
+    });
+    world.start(company);
+    world.prefer_relay(company, relay(0));
+    let change = offboard(&mut world, company, leaver, heir);
+    world.await_outcome(company, change).unwrap();
+    await_status(&mut world, ann, group, Status::Removed);
 }
 
 #[test]
