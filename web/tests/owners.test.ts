@@ -20,8 +20,8 @@ test('an owner offboards the admin who has deleted a space, and brings the space
     const becomes = async (client, access) => {
       while (client.boards.find((info) => info.id === id)?.access !== access) await event(client, 'boards');
     };
-    const codeOf = (call) => call.then(() => 'done', (error) => error.code);
-    console.log(await codeOf(ada.createSpace('Typo', { owner: 'ab'.repeat(32) })), ada.boards.length);
+    const ending = (call) => call.then(() => 'done', (error) => error.code);
+    console.log(await ending(ada.createSpace('Typo', { owner: 'ab'.repeat(32) })), ada.boards.length);
     const id = await ada.createSpace('Design', { owner: company.user });
     await ada.space(id).add([bo.user], 'editor');
     await becomes(bo, 'member');
@@ -32,11 +32,11 @@ test('an owner offboards the admin who has deleted a space, and brings the space
     doc.getText().insert(0, 'before');
     await provider.whenSaved();
     console.log((await bo.space(id).members()).find(({ role }) => role === 'owner').user === company.user);
-    console.log(await codeOf(ada.space(id).remove(company.user)), await codeOf(ada.offboard(bo.user)));
+    console.log(await ending(ada.space(id).remove(company.user)), await ending(ada.offboard(bo.user)));
 
     await ada.space(id).delete();
     await Promise.all([becomes(bo, 'deleted'), becomes(company, 'deleted')]);
-    console.log(Math.round((bo.boards[0].keptUntil - Date.now()) / 864e5), await codeOf(bo.space(id).undelete()));
+    console.log(Math.round((bo.boards[0].keptUntil - Date.now()) / 864e5), await ending(bo.space(id).undelete()));
     console.log((await company.offboard(ada.user, { successor: bo.user })).length);
     console.log((await company.groupsAwaiting(company.changes.at(-1).id)).length);
     await company.space(id).undelete();

@@ -97,6 +97,7 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
   const isDeleting = useWaiting(client, id).some(({ type }) => type === 'delete');
   const { run, error } = useAction();
   const isOwner = board.owner === client.user;
+  const mayUndelete = isOwner && board.keptUntil !== undefined;
   const standing = access !== 'member' ? STANDING[access] : isOwner ? 'Owner' : ROLES[role ?? 'viewer'];
   return (
     <article className={role ? '' : 'former'}>
@@ -109,10 +110,10 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
           <small>Its owner can bring it back until {new Date(board.keptUntil).toLocaleDateString()}</small>
         )}
       </a>
-      {isOwner && board.keptUntil && (
+      {mayUndelete && (
         <button onClick={() => run(() => client.board(id).undelete())}>Bring back</button>
       )}
-      {(access === 'removed' || access === 'deleted') && (
+      {(access === 'removed' || access === 'deleted') && !mayUndelete && (
         <Confirm
           label="Clear"
           question={isOnlyCopy ? 'Erase the only copy?' : 'Erase this copy?'}

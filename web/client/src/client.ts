@@ -159,7 +159,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   ): Promise<{ user: UserId; reason: string; code: ErrorCode }[]> {
     check.options({ options });
     check.text({ user }, { successor: options.successor });
-    const { leftOut } = await this.tab.call('offboard', user, options.successor ?? undefined);
+    const { leftOut } = await this.tab.call('offboard', user, options.successor);
     return leftOut.map(([user, why]) => ({ user, ...why }));
   }
 

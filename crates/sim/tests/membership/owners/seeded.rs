@@ -45,7 +45,7 @@ fn play(seed: u64) {
             12 => world.isolate(device),
             13 if devices.len() < 6 && down.is_none() => {
                 world.heal();
-                devices.push(world.link_device(device));
+                devices.extend(world.try_link_device(device).ok());
             }
             14 => match down.take() {
                 Some(relay) => world.start(relay),
