@@ -67,7 +67,9 @@ test('the app shows the owner among the members, and lets it bring a deleted boa
   const link = await admin.command('invite', 'create', group);
   const company = await Person.arrive(world, 'Company', `http://app/#/join/${link}`);
   await company.sees('Saved');
-  const { members } = JSON.parse(await admin.command('group', 'status', group, '--json')) as { members: string[] };
+  const { members } = JSON.parse(await admin.command('group', 'status', group, '--json')) as {
+    members: string[];
+  };
   await admin.command('group', 'owner', group, members.find((user) => user !== admin.user) ?? '');
   await company.click('Share');
   await company.page.locator('li', { hasText: '(you)' }).getByText('Owner').waitFor();

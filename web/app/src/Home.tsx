@@ -110,9 +110,7 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
           <small>Its owner can bring it back until {new Date(board.keptUntil).toLocaleDateString()}</small>
         )}
       </a>
-      {mayUndelete && (
-        <button onClick={() => run(() => client.board(id).undelete())}>Bring back</button>
-      )}
+      {mayUndelete && <button onClick={() => run(() => client.board(id).undelete())}>Bring back</button>}
       {(access === 'removed' || access === 'deleted') && !mayUndelete && (
         <Confirm
           label="Clear"

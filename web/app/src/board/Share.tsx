@@ -45,7 +45,9 @@ export function Share({ client, board, info, people, onClose }: Props) {
                   )}
                 </span>
                 {role === 'owner' ? (
-                  <small title="No admin can remove the owner, who can also take back a deletion">Owner</small>
+                  <small title="No admin can remove the owner, who can also take back a deletion">
+                    Owner
+                  </small>
                 ) : ofType(waiting, 'remove').some((asked) => asked.user === user) ? (
                   <small className="waiting">Not removed yet</small>
                 ) : isAdmin && !isSelf ? (

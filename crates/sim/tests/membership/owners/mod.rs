@@ -6,7 +6,7 @@ mod seeded;
 
 use tessellate_device::membership::{Change, Enrolment, Error, Role, Status};
 use tessellate_group::Reason;
-use tessellate_sim::{Dev, Setup, World};
+use tessellate_sim::{Dev, Setup, World, ms, relay};
 use tessellate_wire::{Features, GroupId, RelayId};
 
 use crate::support::{DAY_S, Membership, refused, seconds};
@@ -115,4 +115,33 @@ fn no_snapshot_waits_for_an_absent_owner() {
     world.start(company);
     world.await_key(company, group, "key 1");
     world.settle();
+}
+
+#[test]
+fn edits_cost_no_more_messages_in_an_owned_group() {
+    let [plain, owned] = [false, true].map(|is_owned| {
+        let mut setup = Setup::new(1);
+        setup.limits.snapshot_after_records = 100;
+        let mut world = World::with(setup);
+        let [ann, bob, company] = world.add_users();
+        world.kill(company);
+        let group = if is_owned {
+            owned_group(&mut world, ann, company, &[bob])
+        } else {
+            world.group_of(ann, &[bob])
+        };
+        for (device, seat) in [(ann, 0), (bob, 1)] {
+            world.prefer_relay(device, relay(seat));
+            world.open(device, group);
+        }
+        world.run_for(seconds(30));
+        let messages = world.meter(|_| 1);
+        for nth in 0..300 {
+            world.set([ann, bob][nth % 2], group, &format!("key {nth}"), "value");
+            world.run_for(ms(100));
+        }
+        messages.get()
+    });
+    eprintln!("{plain} messages without an owner, and {owned} with one");
+    assert!(owned * 100 <= plain * 103);
 }
