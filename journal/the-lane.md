@@ -1,7 +1,7 @@
 # The lane: what a node does for one edit, cursor or copy
 
 **The core now makes 12 allocations for a record of a working day in place of 48, and takes about 14% less time. That is a few percent of a node's time, so the target of 190 µs an edit, against 349, is far off.**
-No whole run on a quiet machine has measured it. The [plan](#what-remains) is at the end.
+The [plan](#what-remains) at the end was taken up in [cheaper edits](cheaper-edits.md), which has runs on a quiet machine.
 
 ## The problem
 
