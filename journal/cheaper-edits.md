@@ -34,6 +34,7 @@ On a quiet machine, with `workday` at full scale, d584563d and 052ecf71 ran in t
 | Saved | | 5 ms more at the median, and the same at p99 |
 
 Bytes to devices include epochs, which other work took from 35 to 110. Steps 7 to 10 have had no quiet run.
+**Short waits got longer.** In five calm seconds of 740 edits a second without gestures, p99 went from 6 to 9 ms for seen and from 18 to 24 for saved. We did not part step 3 from the gathering there.
 
 ## Each step
 
@@ -68,6 +69,7 @@ A copy of a keystroke takes 325 bytes, of which 78 name its board and author. Fr
 The simulator does not run that layer. A property test loses, repeats and reorders its frames and restarts both ends.
 `faults` on real processes had no violation with it, and an upgrade from 0.7.0 under load kept every promise.
 A frame's size now shows whether its ids have come before. A node that restarts unnoticed loses a round trip's live frames, which are mended like any lost batch.
+With four nodes killed for 0.1 s in turn, seen was 264 ms at p99 against 289 before, and saved 326 against 334, in one run each.
 
 ## Memory
 
