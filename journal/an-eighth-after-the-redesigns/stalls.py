@@ -15,7 +15,7 @@ def watch(processor: int, until: float) -> None:
     while (before := time.time()) < until:
         time.sleep(STEP_S)
         if (late := time.time() - before - STEP_S) > LEAST_S:
-            print(processor, f"{before:.3f}", round(1000 * late), flush=True)
+            os.write(1, f"{processor} {before:.3f} {round(1000 * late)}\n".encode())
 
 
 for number in os.sched_getaffinity(0):
