@@ -88,6 +88,8 @@ pub enum Code {
     Joining,
     /// Another member must come online first.
     AwaitsMember,
+    /// A restore waits for one that another device has begun.
+    AwaitsRestore,
     /// One relay says that it holds more of the board, and has not supplied it.
     Claimed,
     /// The board is being read, and nothing is known to be in the way.

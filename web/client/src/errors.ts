@@ -40,6 +40,7 @@ export type ErrorCode =
   | 'linking'
   | 'joining'
   | 'awaits-member'
+  | 'awaits-restore'
   | 'claimed'
   | 'syncing'
   | 'saving'

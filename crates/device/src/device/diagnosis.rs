@@ -47,6 +47,10 @@ impl<S: Store, D: Document> Device<S, D> {
             let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { *id });
             findings.push(Finding { board, ..found });
         }
+        for id in self.boards_awaiting_restores() {
+            let message = "another device has begun a restore, and has up to 30 s to end it";
+            findings.push(Finding { board: Some(id), ..finding(Code::AwaitsRestore, message) });
+        }
         let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
         for id in BTreeSet::from_iter(open.chain(self.ledger_boards())) {
             let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { id });

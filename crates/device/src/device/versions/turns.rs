@@ -68,6 +68,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.end_bids(id, turn.and_then(|turn| turn.bid).map(|bid| bid.id));
     }
 
+    pub(in crate::device) fn boards_awaiting_restores(&self) -> impl Iterator<Item = BoardId> {
+        let waits = |turn: &Turn| !turn.is_granted && !turn.rivals.0.is_empty();
+        self.restores.iter().filter(move |(_, turns)| turns.values().any(waits)).map(|(id, _)| *id)
+    }
+
     pub(in crate::device) fn advance_turns(&mut self, id: BoardId) {
         for number in Vec::from_iter(self.restores.get(&id).into_iter().flat_map(Turns::keys).copied()) {
             if !self.boards.contains_key(&id) || self.check_writable(id).is_err() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::Code;
 use tessellate_sim::{Dev, World, ms, relay};
 use tessellate_wire::GroupId;
 
@@ -72,9 +73,10 @@ fn the_bid_of_a_device_that_has_gone_lapses_although_its_date_is_ahead() {
         assert!(gets_turn_within(&mut world, ann, group, 2));
         world.isolate(ann);
         ask(&mut world, bob, group);
-        assert!(
-            !gets_turn_within(&mut world, bob, group, 25) && gets_turn_within(&mut world, bob, group, 10)
-        );
+        let says_why =
+            |world: &World| world.device(bob).diagnose().iter().any(|it| it.code == Code::AwaitsRestore);
+        assert!(!gets_turn_within(&mut world, bob, group, 25) && says_why(&world));
+        assert!(gets_turn_within(&mut world, bob, group, 10) && !says_why(&world));
 
         world.heal();
         sync(&mut world, ann, group);

@@ -268,7 +268,14 @@ impl Session {
         if let Some(refusal) = &self.notices.borrow().latest_refusal {
             return Ok(refusal.to_string());
         }
-        let causes = [Code::Offline, Code::NoMajority, Code::CannotSave, Code::Joining, Code::AwaitsMember];
+        let causes = [
+            Code::Offline,
+            Code::NoMajority,
+            Code::CannotSave,
+            Code::Joining,
+            Code::AwaitsMember,
+            Code::AwaitsRestore,
+        ];
         let finding = self.client.diagnose()?.into_iter().find(|finding| causes.contains(&finding.code));
         Ok(finding.map_or("the relays did not finish in time".into(), |finding| finding.message))
     }
