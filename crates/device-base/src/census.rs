@@ -6,7 +6,7 @@
 use crate::rows::Table;
 use crate::{Batch, Store, StoreError};
 
-pub(crate) fn take(store: &(impl Store + ?Sized)) -> Result<u64, StoreError> {
+pub fn take(store: &(impl Store + ?Sized)) -> Result<u64, StoreError> {
     let mut census = 0u64;
     for table in Table::counted() {
         census = store.keys(&[table])?.iter().map(|key| weight(key)).fold(census, u64::wrapping_add);

@@ -3,7 +3,7 @@
 //! The door is [`rows::Rows`], through which every part reads and writes the [`Store`].
 
 pub mod agenda;
-mod census;
+pub mod census;
 mod code;
 mod mirror;
 pub mod question;

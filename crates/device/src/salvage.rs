@@ -66,12 +66,16 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
         Ok(SalvagedBoard { update, is_whole })
     }
 
-    /// `None` if they are damaged.
+    /// `None` if they are damaged, or may have been in a row that is missing.
     #[cfg(feature = "yrs")]
     #[doc(hidden)]
     pub fn postponed(&self, board: BoardId) -> Result<Option<Vec<crate::Postponed>>, StoreError> {
         let key = Table::Postponed.of_board(board);
-        Ok(if self.store.keys(&key)?.is_empty() { Some(Vec::new()) } else { self.row(&key) })
+        if !self.store.keys(&key)?.is_empty() {
+            return Ok(self.row(&key));
+        }
+        let census = tessellate_device_base::census::take(self.store)?;
+        Ok(self.row::<u64>(&Table::Census.key()).is_none_or(|stored| stored == census).then(Vec::new))
     }
 
     /// The board's attachments that this device added, and that relays may lack.

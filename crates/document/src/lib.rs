@@ -46,6 +46,9 @@ pub use native::YrsDocument;
 pub use state::BoardState;
 pub use titles::{Title, TitleWriter};
 
+/// The board's map of the ids of postponed edits that have been made, or replaced by an edit that has.
+pub const POSTPONED_MARKS: &str = "tessellate/postponed";
+
 /// Of arrays and objects within one value, and of types within each other. The libraries recurse through them.
 const MAX_DEPTH: usize = 512;
 

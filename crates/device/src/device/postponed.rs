@@ -14,15 +14,13 @@ use yrs::{Map, Out, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
+use crate::document::POSTPONED_MARKS;
 use crate::outbox::Request;
 use crate::rows::Table;
 use crate::{
     BadUpdate, BoardState, Connectivity, Contest, Document, Error, MapKey, Outranking, Store, ValueId,
     YrsDocument,
 };
-
-/// The board's map of the ids of those that have been made, or replaced by an edit that has.
-const MADE: &str = "tessellate/postponed";
 
 /// Sets or deletes a key of one of the document's root maps.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -177,7 +175,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
         let state = self.open_state(id)?;
         let is_due = |Postponed { edit, ids, condition }: &&Postponed| {
-            ids.last().is_none_or(|key| value_of(&board, MapKey { map: MADE, key }).is_none())
+            ids.last().is_none_or(|key| value_of(&board, MapKey { map: POSTPONED_MARKS, key }).is_none())
                 && !matches!(condition, Condition::IfLost(contest) if !state.has_lost(edit.map_key(), contest))
         };
         let due = ready.iter().filter(is_due).collect();
@@ -194,7 +192,7 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<(), Error> {
         let ((), update) = board.edit(|transaction| {
             change(transaction);
-            let marks = transaction.get_or_insert_map(MADE);
+            let marks = transaction.get_or_insert_map(POSTPONED_MARKS);
             made.iter()
                 .flat_map(|it| &it.ids)
                 .for_each(|id| _ = marks.insert(transaction, id.as_str(), true));

@@ -58,7 +58,9 @@ pub(super) fn restoring_update<'a>(
     let is_unused = |client: &u64| !held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
     let [next, next_beside] = [u64::from(random % LOW_CLIENTS), FIRST_CLIENT_BESIDE + u64::from(random)]
         .map(|first| Id { client: (first..).find(is_unused).expect("few are used"), clock: 0 });
-    let roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
+    let mut roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
+    // Without these marks, a backup of a device would make its edits again.
+    roots.remove(&Parent::Root(crate::POSTPONED_MARKS));
     let (elements, due) = (BTreeMap::new(), roots.into_iter().map(|root| (root, root)).collect());
     let mut restore = Restore {
         version,

@@ -334,3 +334,15 @@ fn cross_a_restore(client: u64) {
     bob.take(&ann.restore(&version, u32::MAX));
     assert_eq!(bob.shown()[0], r#"["a"](late)"#, "the value is overwritten");
 }
+
+#[test]
+fn a_restore_leaves_the_marks_of_postponed_edits() {
+    let mut writer = Writer::new(1);
+    let version = writer.state.encode_with(&[]);
+    let names = ["map", crate::POSTPONED_MARKS];
+    writer.edit(|edit| {
+        names.map(|name| edit.get_or_insert_map(name).insert(edit, "1", true)).into_iter().for_each(drop)
+    });
+    writer.restore(&version, 2);
+    assert_eq!(writer.view.edit(|edit| names.map(|name| edit.get_or_insert_map(name).len(edit))).0, [0, 1]);
+}

@@ -61,7 +61,12 @@ fn nor_does_one_by_a_clock_that_has_jumped_offline() {
     set_after_a_clock_that_is_ahead(true);
 }
 
+/// The first to reach the relays wins, and the other's value is kept.
 fn set_after_a_clock_that_is_ahead(jumps_offline: bool) {
+    [false, true].into_iter().for_each(|is_first| set_beside_a_clock_that_is_ahead(jumps_offline, is_first));
+}
+
+fn set_beside_a_clock_that_is_ahead(jumps_offline: bool, is_first: bool) {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     if jumps_offline {
@@ -77,10 +82,12 @@ fn set_after_a_clock_that_is_ahead(jumps_offline: bool) {
         postpone(&mut world, device, group, Some(value));
     }
     world.heal();
-    assert_eq!(send(&mut world, ann, group), []);
-    assert_eq!(send(&mut world, bob, group), [key_edit(Some("early"))]);
-    [ann, bob].into_iter().for_each(|device| assert_eq!(world.board(device, group)["key"], "later"));
-    assert_eq!(world.device(bob).board_status(group.first_board()).refused, 1);
+    let (first, won, second, lost) =
+        if is_first { (bob, "early", ann, "later") } else { (ann, "later", bob, "early") };
+    assert_eq!(send(&mut world, first, group), []);
+    assert_eq!(send(&mut world, second, group), [key_edit(Some(lost))]);
+    [ann, bob].into_iter().for_each(|device| assert_eq!(world.board(device, group)["key"], won));
+    assert_eq!(world.device(second).board_status(group.first_board()).refused, 1);
 }
 
 #[test]

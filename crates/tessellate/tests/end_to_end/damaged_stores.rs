@@ -165,6 +165,25 @@ fn a_postponed_edit_outlasts_damage_to_another_row_and_is_never_lost_unnoticed()
 }
 
 #[test]
+fn an_export_says_that_postponed_edits_may_be_missing_if_their_key_has_changed() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    alice.set(&group, "saved", "1");
+    relays.kill(0..5);
+    alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    let (key, value) = SqliteStorage::open(&alice.path).unwrap().scan(b"{").unwrap().remove(0);
+    let copy = Home::empty(relays.path("copy"));
+    for index in [0, 5] {
+        copy_folder(&alice.path, &copy.path);
+        change_rows(&copy, Batch::from([(key.clone(), None), (flipped(&key, index), Some(value.clone()))]));
+        let export = copy.run(&["board", "export", &group]);
+        assert!(export.code == Some(1) && export.stderr.contains("may be missing"), "{export:?}");
+        assert_eq!(export.stdout, r#"{"saved":"1"}"#);
+    }
+}
+
+#[test]
 fn a_key_that_changed_before_the_upgrade_stops_the_device() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");
