@@ -436,7 +436,6 @@ impl Group {
     /// Does whatever can be done now, and returns when to be called again without further input.
     pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
         self.review_keeping(context);
-        let offboard_at = self.advance_offboardings(context);
         let deadlines = match self.info().status {
             _ if self.info().needs_upgrade || self.has_lapsed(context.host) => Vec::new(),
             Status::Creating => vec![self.advance_creation(context)],
@@ -458,6 +457,8 @@ impl Group {
                 Vec::new()
             }
         };
+        // It comes last, since no input follows a wish that has ended above.
+        let offboard_at = self.advance_offboardings(context);
         if self.info().status == Status::Member {
             self.ask_about_old_epochs(context.host);
         }

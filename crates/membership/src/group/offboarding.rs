@@ -30,8 +30,6 @@ pub(crate) struct Visit {
     is_roster_confirmed: bool,
     /// Only the successor's add is left, which may take long and must keep no other group's removal waiting.
     pub is_user_out: bool,
-    /// The group had an admin besides its owner while the user was in it.
-    had_admin: bool,
     attempts: u8,
 }
 
@@ -111,6 +109,7 @@ impl Group {
             return Step::Ended(Part::Done);
         }
         let is_busy = self.catch_up.is_behind() || self.is_replacing(user, successor);
+        let was_heir_due = self.summary.ownership.unreplaced == Some(user);
         let Some(member) = self.member(context.host, context.account) else {
             return failed(&"its state cannot be loaded");
         };
@@ -121,14 +120,19 @@ impl Group {
         if is_busy {
             return Step::Waiting(None);
         }
-        visit.had_admin |= is_in && admins().next().is_some();
-        let heir = successor.filter(|_| visit.had_admin && admins().all(|(admin, _)| admin == user));
-        let heir = heir.map(|heir| (heir, roster.role(heir).is_some()));
+        let had_admin = was_heir_due || is_in && admins().next().is_some();
+        let is_heir_due = had_admin && admins().all(|(admin, _)| admin == user);
+        let heir = successor.filter(|_| is_heir_due).map(|heir| (heir, roster.role(heir).is_some()));
+        // Until the user is out, the other admins may go too.
+        let is_unreplaced = had_admin && (is_in || is_heir_due);
+        if is_unreplaced != was_heir_due {
+            self.summary_mut().ownership.unreplaced = is_unreplaced.then_some(user);
+        }
         match heir {
             None if !is_in => return Step::Ended(Part::Done),
             // Nobody could prepare the boards for a newcomer.
             Some((user, false)) if !is_in && self.is_kept() => {
-                let why = Refused(format!("group {id} is deleted; add it there if you take that back"));
+                let why = Refused(format!("group {id} is deleted; offboard again if you take that back"));
                 return Step::Ended(Part::NotAdded { user, why });
             }
             _ if visit.attempts < MAX_ATTEMPTS => visit.attempts += 1,
@@ -149,7 +153,7 @@ impl Group {
             }
             _ => {}
         }
-        Step::Waiting(None)
+        Step::Waiting(Some(context.host.clock().now))
     }
 
     /// One relay could hide the Welcome, so it takes two to deny an invitation.
@@ -157,6 +161,7 @@ impl Group {
         let Some(relay) = host.relay() else { return Step::Waiting(None) };
         if visit.seeks_at.replace(relay) != Some(relay) {
             self.sync();
+            return Step::Waiting(Some(host.clock().now));
         }
         if self.awaits_seat() {
             return Step::Waiting(None);

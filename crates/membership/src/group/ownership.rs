@@ -21,6 +21,8 @@ pub(super) struct Ownership {
     kept_until: Option<u64>,
     /// The app has cleared the kept group, of which only the keys and the roster are left.
     pub is_cleared: bool,
+    /// The user whose offboarding may have left the group with no admin but its owner. A later one names the successor.
+    pub unreplaced: Option<UserId>,
 }
 
 impl Ownership {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tessellate_sdk::{Asked, Change, ChangeInfo, Connectivity};
+use tessellate_sdk::{Asked, Change, ChangeInfo, Committed, Connectivity};
 
 use super::session::{NotConfirmed, Session, print_own_copy};
 use crate::output::{self, Format};
@@ -34,6 +34,8 @@ impl List {
         let changes = session.client.changes()?;
         let rows = changes.iter().filter(|info| self.all || self.dismiss || info.outcome.is_none()).map(row);
         self.format.table(&["id", "state", "group", "change"], rows)?;
+        let outcomes = changes.iter().filter(|_| self.all || self.dismiss).flat_map(|info| &info.outcome);
+        outcomes.flatten().for_each(note_left_out);
         let mut ended = changes.iter().filter(|info| self.dismiss && info.outcome.is_some());
         Ok(ended.try_for_each(|info| session.client.dismiss_change(info.id))?)
     }
@@ -71,6 +73,12 @@ async fn learn_outcomes(session: &Session) -> anyhow::Result<()> {
         .await?;
     let cause = "too few relays are in reach to tell whether waiting changes have ended";
     if is_known { Ok(()) } else { Err(NotConfirmed(cause.into()).into()) }
+}
+
+pub fn note_left_out(committed: &Committed) {
+    for (user, why) in &committed.left_out {
+        output::note(format!("note: {user}: {}", output::printable(why)));
+    }
 }
 
 fn row(info: &ChangeInfo) -> Value {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::bail;
 use tessellate_sdk::{Asked, Change, Error, GroupId, Status, UserId};
 
+use super::changes::note_left_out;
 use super::session::{NotConfirmed, Session, print_unless_failed};
 use crate::output;
 
@@ -42,9 +43,7 @@ impl Offboard {
             }
             ended => ended?,
         };
-        for (user, why) in &committed.left_out {
-            output::note(format!("note: {user}: {}", output::printable(why)));
-        }
+        note_left_out(&committed);
         Ok(())
     }
 }
@@ -69,9 +68,7 @@ pub async fn create(session: &Session, title: &str, owner: UserId) -> anyhow::Re
 
 pub async fn set_owner(session: &Session, group: GroupId, user: UserId) -> anyhow::Result<()> {
     let committed = session.confirm(session.prepare(group).await?.set_owner(user)?).await?;
-    for (user, why) in &committed.left_out {
-        output::note(format!("note: {user}: {}", output::printable(why)));
-    }
+    note_left_out(&committed);
     Ok(())
 }
 

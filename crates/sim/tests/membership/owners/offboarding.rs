@@ -167,6 +167,48 @@ fn a_mistyped_user_or_a_caller_who_owns_nothing_changes_nothing() {
 }
 
 #[test]
+fn a_deleted_group_is_named_and_gets_a_new_successor_once_it_is_back() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    let group = owned_group(&mut world, ann, company, &[]);
+    world.commit(ann, group, Change::Delete);
+    let change = offboard(&mut world, company, leaver, heir);
+    await_status(&mut world, ann, group, Status::Removed);
+    world.restart(company);
+    let left_out = world.await_outcome(company, change).unwrap().left_out;
+    assert!(left_out[0].0 == heir && left_out[0].1.contains(&group.to_string()), "{left_out:?}");
+    world.commit(company, group, Change::Undelete);
+    let again = offboard(&mut world, company, leaver, heir);
+    assert_eq!(world.await_outcome(company, again).unwrap().left_out, []);
+    assert_eq!(role(&mut world, company, group, heir), Some(Role::Admin));
+}
+
+#[test]
+fn it_ends_although_nothing_follows_its_last_epoch() {
+    let mut world = World::new(1);
+    let [ann, bob, company] = world.add_users();
+    let [leaver, heir] = [ann, bob].map(|device| world.user(device));
+    let group = owned_group(&mut world, ann, company, &[bob]);
+    world.assert_members(group, &[ann, bob, company]);
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    let mut has_epoch = false;
+    world.tamper(move |packet| match &packet.message {
+        _ if packet.to != company.into() => Fate::Deliver,
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Withheld(_), .. }) => Fate::Drop,
+        Message::ToDevice(ToDevice::Epoch { .. }) if has_epoch => Fate::Drop,
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Epochs { epochs, .. }, .. }) => {
+            has_epoch = !epochs.is_empty();
+            Fate::Deliver
+        }
+        _ => Fate::Deliver,
+    });
+    let change = offboard(&mut world, company, leaver, heir);
+    world.run_until("the user is out", |world| role(world, company, group, leaver).is_none());
+    assert_eq!(world.device(company).membership().groups_awaiting(change), []);
+}
+
+#[test]
 fn two_of_the_owners_devices_offboard_at_once() {
     let mut world = World::new(1);
     let [ann, bob, company] = world.add_users();

@@ -192,7 +192,8 @@ impl Session {
             |it: &ChangeInfo| it.outcome.is_none() && matches!(it.asked, Asked::Offboard { .. });
         for change in self.client.changes()?.into_iter().filter(is_offboarding) {
             // A refusal is reported at the end, like that of any earlier change.
-            _ = self.confirm(async { Ok(self.client.outcome(change.id).await) }).await?;
+            let outcome = self.confirm(async { Ok(self.client.outcome(change.id).await) }).await?;
+            outcome.iter().for_each(super::changes::note_left_out);
         }
         self.sync_titles().await?;
         for info in self.client.groups()? {
