@@ -30,6 +30,8 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       name: [{}, [null, 'other', 7, [], { name: 7 }]],
       open: [{}, [undefined, federation, {}, ...['name', 'token', 'linkCode', 'recoveryKey', 'signIn', 'create'].map((key) => ({ federation, [key]: 7 }))]],
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
+      owning: [{}, [null, id, { owner: 7 }]],
+      succeeding: [{}, [null, id, { successor: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],
       terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
       adding: [{}, [null, 5, { signal: {} }, { onProgress: true }]],
@@ -41,13 +43,14 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
     const calls = [
       [Tessellate, Tessellate, { open: ['open'], erase: ['name'], salvage: ['name'] }],
       [client, Tessellate.prototype, {
-        createBoard: ['text'], createSpace: ['text'], join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
+        createBoard: ['text', 'owning'], createSpace: ['text', 'owning'], offboard: ['text', 'succeeding'], groupsAwaiting: ['id'],
+        join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
         revokedWith: ['text', 'revoking'], nextRecoveryKey: ['text'], replaceRecoveryKey: ['text', 'text'], resumeRecovery: ['text'],
         signOut: ['signingOut'], wrapRecoveryKey: ['bytes'],
       }],
       [board, Object.getPrototypeOf(Board.prototype), {
         add: ['texts', 'role'], remove: ['text', 'removing'], setRole: ['text', 'role'], rename: ['text'], setName: ['text'],
-        createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'],
+        createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'], setOwner: ['text'],
       }],
       [board, Board.prototype, {
         rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes', 'adding'], attachmentStream: ['text', 'range'], attachment: ['text'], removeAttachment: ['text'],

@@ -27,7 +27,6 @@ impl<S: Store, D: Document> Device<S, D> {
             self.outbox.forget_refused(board);
         }
         self.forget_space(group);
-        self.core.context.purged.forget(group);
         self.drafts.forget(group);
         self.postponed_counts.retain(|id, _| id.group != group);
         self.core.context.sending.remove(&group);
@@ -36,7 +35,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut spared = vec![Table::Outbox as u8, Table::Proof as u8];
         if self.core.membership.group(group).is_some_and(|info| info.kept_until_unix_s.is_some()) {
             // Its owner may bring it back, and the device with it.
-            spared.extend([Table::Members, Table::Epochs, Table::Wishes].map(|table| table as u8));
+            spared.extend(
+                [Table::Members, Table::Epochs, Table::Wishes, Table::Purged].map(|table| table as u8),
+            );
+        } else {
+            self.core.context.purged.forget(group);
         }
         let rows = &mut self.core.context.rows;
         // Every table puts the group's id first in its keys, so one that is added later is covered too.

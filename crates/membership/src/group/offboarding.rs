@@ -117,9 +117,6 @@ impl Group {
         let admins = || roster.users().filter(|(other, role)| *role == Role::Admin && *other != own);
         let is_in = roster.role(user).is_some();
         visit.is_user_out = !is_in;
-        if is_busy {
-            return Step::Waiting(None);
-        }
         let had_admin = was_heir_due || is_in && admins().next().is_some();
         let is_heir_due = had_admin && admins().all(|(admin, _)| admin == user);
         let heir = successor.filter(|_| is_heir_due).map(|heir| (heir, roster.role(heir).is_some()));
@@ -129,6 +126,7 @@ impl Group {
             self.summary_mut().ownership.unreplaced = is_unreplaced.then_some(user);
         }
         match heir {
+            _ if is_busy => return Step::Waiting(None),
             None if !is_in => return Step::Ended(Part::Done),
             // Nobody could prepare the boards for a newcomer.
             Some((user, false)) if !is_in && self.is_kept() => {

@@ -47,6 +47,12 @@ fn an_undeleted_group_is_whole() {
     let file = world.attach_in_pieces(bob, further, &[7; 100_000], 30_000).unwrap();
     world.run_until("all is saved", |world| world.is_saved(edit) && !world.device(bob).has_unsaved_work());
     world.close(bob, further);
+    let purged = nth_board(group, 2);
+    world.open(ann, purged);
+    let doomed = world.set(ann, purged, "doomed", "yes");
+    world.run_until("it is saved", |world| world.is_saved(doomed));
+    let purge = world.purge(ann, &[purged]).unwrap();
+    world.await_outcome(ann, purge).unwrap();
     // Cat hears of the deletion with an edit unsent, and Dan is away until it is taken back.
     [cat, dan].into_iter().for_each(|device| world.open(device, group));
     world.save(dan, group, "first");
@@ -70,7 +76,7 @@ fn an_undeleted_group_is_whole() {
     world.commit(company, group, Change::Undelete);
     world.start(dan);
     world.assert_members(group, &[ann, bob, cat, dan, company]);
-    assert!(is_listed(&world, bob, group));
+    assert!(is_listed(&world, bob, group) && world.device(bob).is_purged(purged));
     let join = accept(&mut world, guest, &link);
     world.await_outcome(guest, join).unwrap();
     pass_days(&mut world, 3);

@@ -1,7 +1,7 @@
 //! Taking a user out of all the groups that a company owns.
 
 use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
-use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{Denial, EpochReply};
 use tessellate_wire::{GroupId, UserId};
@@ -206,6 +206,25 @@ fn it_ends_although_nothing_follows_its_last_epoch() {
     let change = offboard(&mut world, company, leaver, heir);
     world.run_until("the user is out", |world| role(world, company, group, leaver).is_none());
     assert_eq!(world.device(company).membership().groups_awaiting(change), []);
+}
+
+#[test]
+fn two_admins_that_go_at_once_leave_a_successor() {
+    for gap_ms in [0, 300, 900] {
+        let mut world = World::new(1);
+        let [ann, bob, cat, company] = world.add_users();
+        let group = owned_group(&mut world, ann, company, &[bob, cat]);
+        world.assert_members(group, &[ann, bob, cat, company]);
+        world.promote(ann, group, bob);
+        let heir = world.user(cat);
+        let changes = [ann, bob].map(|device| {
+            world.run_for(ms(gap_ms));
+            let leaver = world.user(device);
+            offboard(&mut world, company, leaver, heir)
+        });
+        changes.into_iter().for_each(|change| _ = world.await_outcome(company, change).unwrap());
+        assert_eq!(role(&mut world, company, group, heir), Some(Role::Admin));
+    }
 }
 
 #[test]
