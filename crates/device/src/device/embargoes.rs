@@ -271,7 +271,11 @@ impl<S: Store, D: Document> Device<S, D> {
         context.rows.delete(Table::Unlifted.of(&(group, wish)));
         context.embargoes.by_group.entry(group).and_modify(|lifting| _ = lifting.owed.remove(&wish));
         context.embargoes.lifted.retain(|_, until| now < *until);
-        context.embargoes.lifted.insert((group, user.name()), now + LIFT_AGAIN_AFTER);
+        // A deletion may be taken back.
+        context
+            .embargoes
+            .lifted
+            .extend((!is_abandoned).then_some(((group, user.name()), now + LIFT_AGAIN_AFTER)));
         self.core.membership.resume_wishes(group);
         if let Some(change) = user.change {
             self.core.membership.end_lifting(context, group, change, is_abandoned.then_some(user));

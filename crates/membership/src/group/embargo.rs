@@ -7,14 +7,15 @@ use tessellate_group::{Action, Intent, Role, Roster};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{DeviceId, Features, Time, UserId};
+use tessellate_wire::{DeviceId, Features, Time, Topic, UserId};
 
 use super::replica::Replica;
 use super::wishes::Wish;
 use super::{Context, Goal, Group, ask};
+use crate::changes::Part;
 use crate::retry::Retry;
 use crate::timers::{FIRST_POLL, PREPARED_WITHIN};
-use crate::{Host, Unlifted};
+use crate::{Host, Refused, Unlifted};
 use tessellate_device_base::timers::LONGEST_RETRY;
 
 /// A device that follows these rules knows of embargoes.
@@ -34,7 +35,7 @@ pub(super) enum EmbargoQuestion {
     #[default]
     Unasked,
     Asked(Retry),
-    /// If it is, the device now owes its lift.
+    /// It is not, or the wish is an add, which then follows the device's lift.
     Answered,
 }
 
@@ -97,10 +98,18 @@ impl Group {
     /// Returns when to ask again.
     pub(super) fn ask_about_embargoes(&mut self, context: &mut Context) -> Option<Time> {
         let (group, roster) = (self.id(), self.replica.as_ref().map(|replica| replica.member.roster()));
-        let (mut next_at, mut is_stuck) = (None::<Time>, false);
+        let (mut next_at, mut is_stuck, mut owed) = (None::<Time>, false, None);
         for wish in self.wishes.values_mut() {
             let is_awaited = wish.awaits_embargo_answer(context.host, roster);
             let Some(user) = wish.goal.ends_any_embargo_on().filter(|_| is_awaited) else { continue };
+            let owed = owed.get_or_insert_with(|| context.host.awaiting_lifts(group));
+            let is_lifting = owed.users.iter().any(|it| it.user == user)
+                || context.changes.is_posting_to(Topic::Lifts(group));
+            // A promotion is asked about afresh when that has ended, since the device may have had to give up.
+            if is_lifting && !matches!(wish.goal, Goal::Add { .. }) {
+                wish.embargo_question = EmbargoQuestion::Unasked;
+                continue;
+            }
             let mut retry = match wish.embargo_question {
                 EmbargoQuestion::Asked(retry) => retry,
                 _ => Retry::default(),
@@ -119,13 +128,24 @@ impl Group {
     }
 
     /// A relay that lacks the user's add knows nothing of its embargo.
-    pub(super) fn handle_embargo_answer(&mut self, user: UserId, epoch: u64) {
+    pub(super) fn handle_embargo_answer(
+        &mut self,
+        context: &mut Context,
+        user: UserId,
+        epoch: u64,
+        stands: bool,
+    ) {
         if self.replica.as_ref().and_then(|replica| replica.member.roster().joined(user)) > Some(epoch) {
             return;
         }
-        for wish in self.wishes.values_mut().filter(|wish| wish.goal.ends_any_embargo_on() == Some(user)) {
-            if matches!(wish.embargo_question, EmbargoQuestion::Asked(_)) {
+        let is_asked = |wish: &Wish| matches!(wish.embargo_question, EmbargoQuestion::Asked(_));
+        for id in self.wish_ids(|wish| wish.goal.ends_any_embargo_on() == Some(user) && is_asked(wish)) {
+            let (is_kept, Some(wish)) = (self.is_kept(), self.wishes.get_mut(&id)) else { continue };
+            if !stands || matches!(wish.goal, Goal::Add { .. }) {
                 wish.embargo_question = EmbargoQuestion::Answered;
+            } else if is_kept {
+                let why = "that user's add has not ended, and cannot while the group is deleted";
+                self.end_wish(context, id, Part::Refused(Refused(why.into())));
             }
         }
     }

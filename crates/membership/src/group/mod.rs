@@ -397,7 +397,9 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
-            EpochReply::Embargo { user, epoch, .. } => self.handle_embargo_answer(user, epoch),
+            EpochReply::Embargo { user, epoch, stands } => {
+                self.handle_embargo_answer(context, user, epoch, stands)
+            }
             EpochReply::SlowDisks => self.handle_slow_disks(context.host),
             // The relay checks only so many new groups at once.
             EpochReply::Denied(Denial::CatchingUp) if self.info().status == Status::Creating => {

@@ -85,7 +85,8 @@ impl Group {
                     || is_posting_lift
                         && (is_barrier(&wish.goal) && !matches!(wish.goal, Goal::Act(Action::Delete))
                             || wish.goal.ends_any_embargo_on().is_some_and(is_of_member)));
-            if matches!(wish.goal, Goal::Act(Action::SetRole { user, role: Role::Admin }) if user != own_user)
+            if !matches!(wish.goal, Goal::Add { .. })
+                && wish.goal.ends_any_embargo_on().is_some_and(|user| user != own_user)
             {
                 let is_in_the_way = (later().filter(|goal| goal.lane(own_user) == wish.goal.lane(own_user)))
                     .chain(follows_barrier())

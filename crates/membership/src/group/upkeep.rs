@@ -19,6 +19,8 @@ use crate::timers::{FILL_DELAY, FILL_INTERVAL};
 /// fills the nodes above it. So once seats have come or gone, devices take turns to rotate early if that would
 /// replace this many keys by one.
 pub const WIDE_GAP_KEYS: usize = 32;
+/// Each such rotation costs every member an epoch, so a gap must also be this large a part of the group.
+const WIDE_GAPS_PER_GROUP: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -143,5 +145,6 @@ impl Group {
 
 /// A group with room for only two such gaps has small commits anyway.
 fn has_wide_gap(member: &Member) -> bool {
-    member.roster().seats().nth(2 * WIDE_GAP_KEYS).is_some() && member.widest_gap() >= WIDE_GAP_KEYS
+    let seats = member.roster().seats().count();
+    seats > 2 * WIDE_GAP_KEYS && member.widest_gap() >= WIDE_GAP_KEYS.max(seats / WIDE_GAPS_PER_GROUP)
 }

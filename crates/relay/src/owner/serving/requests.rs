@@ -318,7 +318,7 @@ impl<S: Store> Owner<S> {
             Some(board) => self.ask_subscriber(board),
             None => self.ask_newly_come(group),
         }
-        if is_member && !is_live && topic == Topic::of_group(group) {
+        if is_member && topic == Topic::of_group(group) {
             self.shared.ask_about_abandoned_embargoes(group, vec![caller]);
         }
         Ok(())

@@ -646,3 +646,44 @@ fn an_add_that_loses_the_race_to_one_whose_sharer_vanishes_ends_only_once_the_us
         assert!(!has_read_secret(&mut world, guest, group));
     }
 }
+
+#[test]
+fn an_admin_that_comes_straight_to_the_open_board_lifts_an_abandoned_embargo() {
+    let mut world = world(24);
+    let ([ann], group) = team(&mut world);
+    let bea = add_member(&mut world, ann, group, 2, Role::Admin);
+    world.open(bea, group);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Viewer);
+    world.run_for(ms(1_000));
+    world.isolate(bea);
+    world.run_for(MINUTE);
+    world.heal();
+    world.run_for(MINUTE);
+    world.kill(bea);
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+/// Nobody can prepare a board there.
+#[test]
+fn a_user_under_an_embargo_is_not_promoted_in_a_deleted_group_and_reads_once_that_is_back() {
+    let mut world = world(25);
+    let ([ann], group) = team(&mut world);
+    let company = add_member(&mut world, ann, group, 2, Role::Admin);
+    world.commit(ann, group, Change::SetOwner { user: world.user(company) });
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add_and_vanish(&mut world, ann, group, Role::Editor);
+    world.run_for(ms(1_000));
+    world.commit(company, group, Change::Delete);
+    let (leaver, heir) = (world.user(ann), world.user(guest));
+    let change =
+        world.act(company, |core| core.with_membership(|it, host| it.offboard(host, leaver, Some(heir))));
+    assert!(world.await_outcome(company, change.unwrap()).is_err());
+    world.commit(company, group, Change::Undelete);
+    world.run_for(MINUTE);
+    assert_eq!(world.group(guest, group).unwrap().role, Some(Role::Editor));
+    world.kill(company);
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
