@@ -105,12 +105,39 @@ A wait of about one sitting leaves next to nothing to prepare, for no more snaps
 - Relays took turns at asking another admin, after 3 to 5 s, so that admins would race less. But a newcomer leaves its relay after about 5 s, and its wait then counts from zero, so the last relay in the order might never ask.
   The takeover's script failed with 21 of 32 other seeds, and with none once every relay asked after 3 s. The cost is that admins at different relays now begin together, which was not measured.
 
+## Mending the first version
+
+It was worse than 0.7 in four ways. Three came from a device that acted on a user without knowing of its embargo, so one rule ends them: **an admin asks its relay before it promotes a user or adds it again, and lifts first.**
+
+| Case | Now |
+|---|---|
+| A newcomer is promoted, and all earlier members go | The promotion waits until a relay that has the add says that no embargo stands. |
+| A second admin's add of the same user ends early | It owes a lift of its own, also when it lost the race for the epoch. |
+| The add ends at two relays' lift, and both fail | It ends at three. The third receipt is asked for at once. |
+| An admin's device may run 0.7, and so asks nothing | The add keeps the old wait, with no embargo. |
+
+A rule of the group could have forbidden the promotion instead. But lifts are not in epochs, so members could not check it.
+
+The first mend went on with the promotion once the device had *tried* to lift. A model tester offboarded the adder in a deleted group, where nothing can be prepared, and the successor then got deleted content.
+So the question is asked afresh after each lift, and the promotion is refused while the group is deleted.
+
+### Not waiting for a confirmation
+
+Most of a lone add was the wait for another writer to confirm the snapshot, which only served to make writers decline a racing, stale one. Under version 6 of the rules they decline it beside a *presented* snapshot too.
+So a share ends once its snapshot is presented and has no rival.
+
+| Simulated: an add after a deletion, five writers, eight seeds | The add ends after |
+|---|---|
+| With the wait | 0.98 to 1.73 s |
+| Without | 0.67 to 0.69 s |
+
+We first dropped the wait everywhere. A snapshot that also retires a log is not presented like the others, and a race then leaked, so that one still waits.
+A takeover no longer waits 3 s for the vanished sharer either, and relays ask another admin after 2 s. A space is shared 16 boards at a time instead of four. Those three were not timed.
+
 ## What is still open
 
-- An embargo ends once every member is under one, since the boards would otherwise be lost. So a newcomer gets deleted content if an admin that has not heard of its embargo promotes it, and all earlier members go.
-- An admin that has been connected all along hears of an abandoned embargo only with the next epoch. So its second add of that user can end a moment before the boards are readable. A device of 0.7 never hears of it.
-- The add ends once two relays have its lift. If both fail before a third has it, the newcomer waits for one of them or for an admin.
-- A takeover needs about 9 s: 3 to 4.5 until an admin is asked, and 3 more for a confirmation that the vanished sharer cannot give.
+- A relay that is cut off before the lift shows the newcomer nothing. The newcomer could carry the lift there, as it does an epoch, but no device reads lifts yet. Serving only the records from after the add needs no lift, but an update can repeat deleted text.
+- A user who is added again cannot have an edit called saved that builds on what it read before its removal. Witnesses name records that it may not read yet. Publishing its own copy instead could give deleted text to other newcomers.
+- An embargo ends once every member is under one, since the boards would otherwise be lost. A relay that lies to a promoting admin can bring that about, though it could as well serve the newcomer itself.
 - Only admins lift. An editor could do so for a board with nothing deleted.
 - A writer that makes up a confirmation during the share itself can inflate the lift's number. Newcomers then cannot read under later snapshots to undo them. One that is made up earlier is forgotten.
-- A large space still takes 30 ms a board, four at a time.

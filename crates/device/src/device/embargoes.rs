@@ -32,6 +32,8 @@ pub(crate) struct Embargoes {
     by_group: Map<GroupId, Lifting>,
     /// Until then a relay's word starts no work for the user again.
     lifted: Map<(GroupId, (UserId, u64)), Time>,
+    /// Users that a relay has named before the device had the epoch that brings their group back, or promotes it.
+    named_too_soon: Map<GroupId, BTreeSet<UserId>>,
 }
 
 #[derive(Default)]
@@ -132,8 +134,12 @@ impl<S: Store> Context<S> {
 impl<S: Store, D: Document> Device<S, D> {
     /// A user waits for this board. If another admin has added it, the device takes over.
     pub(super) fn handle_lift_wanted(&mut self, board: BoardId, user: UserId) {
-        if !self.core.context.config.takes_snapshots || !self.is_admin_of(board.group) {
+        if !self.core.context.config.takes_snapshots || self.core.membership.group(board.group).is_none() {
             return;
+        }
+        if !self.is_admin_of(board.group) {
+            let named = self.core.context.embargoes.named_too_soon.entry(board.group).or_default();
+            return named.extend((named.len() < Lift::MAX_USERS).then_some(user));
         }
         let Some(wish) = self.wish_for(board.group, user) else {
             if !self.core.membership.is_current(board.group) {
@@ -175,6 +181,10 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn take_over_when_current(&mut self, group: GroupId) {
+        if self.is_admin_of(group) {
+            let named = self.core.context.embargoes.named_too_soon.remove(&group).unwrap_or_default();
+            named.into_iter().for_each(|user| self.handle_lift_wanted(group.first_board(), user));
+        }
         let is_due = self.core.membership.is_current(group) || !self.is_admin_of(group);
         let lifting = self.core.context.embargoes.by_group.get_mut(&group).filter(|_| is_due);
         for user in lifting.map(|lifting| std::mem::take(&mut lifting.named_early)).unwrap_or_default() {

@@ -687,3 +687,21 @@ fn a_user_under_an_embargo_is_not_promoted_in_a_deleted_group_and_reads_once_tha
     world.open(guest, group);
     assert!(!has_read_secret(&mut world, guest, group));
 }
+
+/// A known issue: the device cannot learn that two relays hold what the edit builds on.
+#[test]
+#[should_panic(expected = "the edit is not called saved")]
+fn an_edit_to_what_a_user_read_before_its_removal_is_saved_under_its_new_embargo() {
+    let mut world = world(26);
+    let ([ann], group) = team(&mut world);
+    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
+    world.open(guest, group);
+    world.run_for(ms(5_000));
+    world.set(ann, group, "colour", "red");
+    await_key(&mut world, guest, group, "colour");
+    world.commit(ann, group, Change::Remove { user: world.user(guest) });
+    type_and_delete(&mut world, ann, group);
+    add_this_one_and_vanish(&mut world, ann, group, guest, Role::Editor);
+    let edit = world.set(guest, group, "colour", "blue");
+    assert!(world.run_within(MINUTE, |world| world.is_saved(edit)), "the edit is not called saved");
+}
