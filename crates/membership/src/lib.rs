@@ -234,7 +234,10 @@ impl Membership {
         self.upkeep_at = clock.now + PERIOD;
         self.shared.account.upkeep(host, &mut self.shared.changes);
         self.groups.retry_parked(host);
-        self.groups.touch_where(Group::has_yet_to_look_for_keys).take(FIRST_LOOKS).for_each(Group::review);
+        self.groups
+            .touch_where(Group::has_yet_to_look_for_keys)
+            .take(FIRST_LOOKS)
+            .for_each(Group::look_for_keys);
         let Some(age) = self.shared.settings.rotate_after else { return };
         for group in self.groups.touch_where(|group| group.is_rotation_due(clock.unix_s, age)).take(ROTATIONS)
         {

@@ -121,7 +121,7 @@ pub(super) struct Summary {
     /// The user was still a member when the group was cleared, so a pardon may bring it back.
     #[serde(deserialize_with = "crate::rows::or_default")]
     was_cleared_with_user: bool,
-    /// The device has asked for the seats that it can give to recovery keys, as no release before 0.8 did.
+    /// The device has asked for the seats that it can give to recovery keys. No release before 0.8 did.
     #[serde(deserialize_with = "crate::rows::or_default")]
     has_looked_for_keys: bool,
     #[serde(deserialize_with = "crate::rows::or_default")]
@@ -325,7 +325,7 @@ impl Group {
     }
 
     pub fn sync(&mut self) {
-        self.upkeep.needs_review |= self.has_yet_to_look_for_keys();
+        self.look_for_keys();
         match self.info().status {
             Status::Member => self.nudge = Some(Nudge::for_sync()),
             Status::Joining | Status::Removed => self.seek_urgently(),

@@ -44,12 +44,13 @@ impl Goal {
 
 impl Group {
     /// Whoever owes a recovery key its seat may be gone before it has one, or run a release that seated only admins'.
-    /// So the epoch's committer sees to that too, and every admin does once after its upgrade.
+    /// So admins and the epoch's committer see to that too.
     pub(super) fn seat_others_keys(&mut self, context: &mut Context) {
         let (own, is_admin) = (context.account.identity(), self.info().role >= Some(Role::Admin));
-        let is_first_look = !self.summary.has_looked_for_keys;
-        let is_due = self.info().committer == Some(own.device()) || is_admin && is_first_look;
-        let mut has_more = false;
+        let is_thorough = !self.summary.has_looked_for_keys && !self.upkeep.defers_keys;
+        let is_committer = self.info().committer == Some(own.device());
+        let (mut has_more, mut is_deferred) = (false, false);
+        let is_due = is_admin || is_committer;
         if let Some(roster) = self.replica.as_ref().filter(|_| is_due).map(|replica| replica.member.roster())
         {
             // The others would cost a viewer or an editor its allowance.
@@ -59,15 +60,19 @@ impl Group {
             let mut lacking: BTreeMap<UserId, Role> =
                 lacking.filter(|(user, _)| *user != own.user()).collect();
             let busy: Set<UserId> = self.wishes.values().filter_map(|wish| wish.goal.looks_up()).collect();
+            let is_left_to_others = !lacking.is_empty() && !is_committer && self.has_many_admins();
             let tried = &mut self.upkeep.unseated_keys;
             tried.retain(|user| lacking.contains_key(user));
             tried.extend(lacking.keys().filter(|user| busy.contains(user)));
             lacking.retain(|user, _| !tried.contains(user));
-            if !is_first_look && !lacking.is_empty() {
-                let joinings = roster.joinings();
+            if !is_thorough && !lacking.is_empty() {
+                let (joinings, owed) = (roster.joinings(), lacking.len());
                 let is_new =
                     |user| joinings.get(&user).is_some_and(|at| at + OWN_TURN_EPOCHS > roster.epoch());
-                lacking.retain(|user, role| *role >= Role::Admin || !is_new(*user));
+                lacking.retain(|user, role| {
+                    !is_left_to_others && (is_committer && *role >= Role::Admin || !is_new(*user))
+                });
+                is_deferred = lacking.len() < owed;
             }
             let batch: Vec<UserId> =
                 lacking.keys().copied().take(KEYS_AT_ONCE.saturating_sub(busy.len())).collect();
@@ -75,12 +80,20 @@ impl Group {
             tried.extend(&batch);
             batch.into_iter().for_each(|user| self.wish(context, Goal::SeatRecoveryKey(user), None));
         }
-        if context.settings.seats_every_key && self.summary.has_looked_for_keys == has_more {
-            self.summary_mut().has_looked_for_keys = !has_more;
+        self.upkeep.defers_keys = is_deferred && !has_more;
+        let is_done = !has_more && !is_deferred;
+        if context.settings.seats_every_key && self.summary.has_looked_for_keys != is_done {
+            self.summary_mut().has_looked_for_keys = is_done;
         }
     }
 
-    /// Whether an earlier release may have left keys without seats here.
+    /// Even for those that it has left to others so far.
+    pub fn look_for_keys(&mut self) {
+        self.upkeep.defers_keys = false;
+        self.upkeep.needs_review |= self.has_yet_to_look_for_keys();
+    }
+
+    /// Whether keys may be without seats here.
     pub fn has_yet_to_look_for_keys(&self) -> bool {
         self.info().status == Status::Member && !self.summary.has_looked_for_keys
     }

@@ -31,6 +31,8 @@ pub(super) struct Upkeep {
     pub asked: Vec<Action>,
     /// The same for the users whose recovery keys had no seat at the last look.
     pub unseated_keys: BTreeSet<UserId>,
+    /// Others have until the next sync or round of upkeep to seat some keys.
+    pub defers_keys: bool,
 }
 
 impl Group {

@@ -140,6 +140,31 @@ fn a_key_that_release_0_7_has_left_out_is_seated_once_its_user_or_an_admin_has_u
 }
 
 #[test]
+fn an_admin_seats_a_key_that_release_0_7_replaces_or_adds_later() {
+    let (mut world, ann, group, bob, old) = with_an_unseated_key();
+    world.start(ann);
+    world.run_for(seconds(10));
+    world.device_config.membership.seats_every_key = false;
+    world.start(bob);
+    (0..8).for_each(|_| _ = world.commit(bob, group, Change::Rotate));
+    let new = replaced(&mut world, bob, &old);
+    world.run_for(seconds(10));
+    sign_in_alone(&mut world, group, &new);
+
+    let (mut world, ann, group, bob, _) = with_an_unseated_key();
+    let (cat, key) = world.add_user();
+    world.await_accounts(&[cat]);
+    world.destroy(cat);
+    world.start(ann);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    world.device_config.membership.seats_every_key = false;
+    world.start(bob);
+    world.commit(bob, group, Change::Add { users: vec![key.user()], role: Role::Editor });
+    world.run_for(seconds(620));
+    sign_in_alone(&mut world, group, &key);
+}
+
+#[test]
 fn a_device_whose_key_has_no_seat_says_that_it_awaits_a_member_and_then_seats_the_key() {
     let (mut world, ann, group, bob, key) = with_an_unseated_key();
     world.destroy(bob);

@@ -1,5 +1,7 @@
 //! Giving back the space and the places of purged boards, a few at a time. Nothing serves or copies them meanwhile.
 
+use std::ops::Range;
+
 use tessellate_storage::Store;
 use tessellate_wire::{BlobId, BoardId, Refusal, Topic};
 
@@ -49,12 +51,37 @@ impl<S: Store> Shared<S> {
     }
 }
 
+/// A store's listing costs as much as it has changed lately, so one serves as many boards as it can.
+#[derive(Default)]
+struct Listing {
+    keys: Range<Vec<u8>>,
+    topics: Vec<Topic>,
+}
+
+impl Listing {
+    /// All that the board has in this span, or more than a step takes.
+    fn blobs<S: Store>(
+        &mut self,
+        store: &S,
+        board: BoardId,
+        span: [BlobId; 2],
+    ) -> impl Iterator<Item = Topic> + use<'_, S> {
+        let [first, last] = span.map(|blob| Topic::Blob(board, blob).key().to_vec());
+        if !(self.keys.contains(&first) && self.keys.contains(&last)) {
+            let end = [&board.group.0[..], &[u8::MAX]].concat();
+            self.topics = store.topics_in(&first[..]..&end[..], TOPICS_PER_STEP + 1);
+            self.keys = first..self.topics.get(TOPICS_PER_STEP).map_or(end, |topic| topic.key().to_vec());
+        }
+        self.topics.iter().copied().filter(move |topic| matches!(topic, Topic::Blob(of, blob) if *of == board && (span[0]..=span[1]).contains(blob)))
+    }
+}
+
 /// Returns whether it has got to their end within so many topics.
 fn erase_boards(shared: &mut Shared<impl Store>, boards: &[BoardId], mut topics: usize) -> bool {
+    let mut listings = BlobId::SPANS.map(|_| Listing::default());
     for &board in boards {
-        for span in BlobId::SPANS {
-            let [first, last] = span.map(|blob| Topic::Blob(board, blob).key());
-            for topic in shared.store.topics_in(&first[..]..&[&last[..], &[0]].concat()[..], topics) {
+        for (span, listing) in BlobId::SPANS.into_iter().zip(&mut listings) {
+            for topic in listing.blobs(&shared.store, board, span).take(topics) {
                 shared.erase(topic);
                 topics -= 1;
             }

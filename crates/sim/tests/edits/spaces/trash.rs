@@ -292,6 +292,23 @@ fn a_subdocuments_board_can_be_purged_too() {
     world.settle();
 }
 
+#[test]
+fn boards_with_many_files_are_erased_in_steps_across_a_restart_and_their_neighbours_are_not() {
+    let (mut world, [ann, _], group, _) = with_boards(Setup::new(11));
+    let boards = [1, 2, 3, 4].map(|number| nth_board(group, number));
+    for (board, files) in boards.into_iter().zip([600, 300, 3, 260]) {
+        write_and_close(&mut world, ann, board, "first");
+        (0..files).for_each(|_| _ = world.act(ann, |core| core.add_attachment(board, b"file")).unwrap());
+    }
+    world.run_for(MINUTE);
+    purge(&mut world, ann, &[boards[0], boards[2], boards[3]]);
+    let node = world.federation().owner(relay(0), group.shard());
+    world.restart(node);
+    world.settle();
+    let topics = world.store(node).topics(&group.0, usize::MAX);
+    assert_eq!(topics.iter().filter(|topic| topic.board() == Some(boards[1])).count(), 301);
+}
+
 fn play(seed: u64) {
     let (rng, mut setup) = (&mut Rng::seed_from_u64(seed), Setup::new(seed));
     (setup.limits.snapshot_after_records, setup.buckets) = (8, RelayId::ALL[..2].into());

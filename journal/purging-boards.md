@@ -1,0 +1,38 @@
+# The trash, and purging boards
+
+## The trash is content
+
+It is a second map in the group's index, beside the titles. So it works offline, for editors, and with no feature, and release 0.7 ignores it.
+Making it a change of the group would have cost a majority for an everyday action, and told relays what is in it. A trashed board stays writable, since nothing could stop an offline edit anyway.
+
+## Where the purged boards are listed
+
+Relays must refuse a purged board for good, also one that was away for months and starts from a checkpoint.
+
+| Option | Why not |
+|---|---|
+| A list in the roster | 16 bytes a board in every Welcome and checkpoint, for ever. |
+| Only a row at each relay | A relay that skips epochs would have to take a peer's word. |
+| List the live boards instead | Making a board would need a commit. |
+| **Pages that are chained by hash** | Chosen. The roster holds one hash and a count. Pages travel as chapters do, so no message is new. |
+
+A newcomer still fetches 16 bytes for each purged board, which is why a group can purge only a million.
+
+## A device believes only the epoch
+
+`Refusal::Purged` names the relay's epoch, and only makes the device catch up. One relay's word would otherwise be enough to have a device erase its copy.
+
+## Devices of release 0.7
+
+They cannot read the intent. Waiting until all have said that they can would let one lost laptop block every purge, so a purge accepts version 6 and leaves them behind, as naming an owner does.
+
+## Figures
+
+| Local relays, debug build, busy machine | 10 boards | 10,000 boards |
+|---|---|---|
+| Trash or untrash one, until saved | 11 to 47 ms | 9 to 45 ms |
+| Purge one | 48 ms | 110 to 210 ms |
+| Trash all | 48 ms | 1.1 s |
+| Purge all | 49 ms | PURGEALL |
+
+At first the last took 11 to 21 s, and nodes called themselves slow. Each board asked the store for its blobs, and each such listing walks all that has changed lately. Now one listing serves many boards.
