@@ -33,6 +33,6 @@ They cannot read the intent. Waiting until all have said that they can would let
 | Trash or untrash one, until saved | 11 to 47 ms | 9 to 45 ms |
 | Purge one | 48 ms | 110 to 210 ms |
 | Trash all | 48 ms | 1.1 s |
-| Purge all | 49 ms | PURGEALL |
+| Purge all | 49 ms | 2.4 s |
 
 At first the last took 11 to 21 s, and nodes called themselves slow. Each board asked the store for its blobs, and each such listing walks all that has changed lately. Now one listing serves many boards.

@@ -108,6 +108,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn advance_sharing(&mut self, id: BoardId) {
+        self.erase_purged_titles_now(id);
         let (topic, now) = (Topic::Board(id), self.core.context.now());
         // The group will refuse the change, or the board is one that measures load and has no content.
         let is_needless = self.core.standing(id.group) != Standing::Creator && !self.is_admin_of(id.group)

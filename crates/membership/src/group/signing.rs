@@ -73,6 +73,8 @@ impl Group {
                 || matches!(wish.goal, Goal::SetTitle(_) | Goal::SetName(_))
                     && first_shutting_out.is_some_and(|first| first < wish.asked_as(*id));
             follows_removal |= wish.goal.is_removal();
+            // A newcomer must get neither the boards nor their titles.
+            let is_held_back = is_held_back || wish.goal.shares() && earlier.contains(&Lane::Purges);
             // The device's earlier work would be refused, and it could not send that again.
             let awaits_outbox = wish.intent.is_none()
                 && wish.goal.ends_writing(own_user)

@@ -53,22 +53,30 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// A title is content too, and a renaming may cross the purge. So any admin that has the index erases them.
     pub(in crate::device) fn erase_purged_titles(&mut self, id: BoardId) {
-        let purged = &self.core.context.purged;
-        if id.key != BoardKey::INDEX
-            || !purged.has_any_in(id.group)
-            || purged.clean_indexes.contains(&id.group)
-            || !self.is_admin_of(id.group)
+        let is_synced = || self.boards.get(&id).is_some_and(|index| index.is_synced());
+        if id.key == BoardKey::INDEX
+            && !self.core.context.purged.clean_indexes.contains(&id.group)
+            && is_synced()
         {
+            self.erase_purged_titles_now(id);
+        }
+    }
+
+    /// A share of the index calls it before each step, and begins again if there were any.
+    pub(in crate::device) fn erase_purged_titles_now(&mut self, id: BoardId) {
+        let purged = &self.core.context.purged;
+        if id.key != BoardKey::INDEX || !purged.has_any_in(id.group) || !self.is_admin_of(id.group) {
             return;
         }
-        let Some(index) = self.boards.get(&id).filter(|it| it.is_synced()).and_then(|it| it.state()) else {
-            return;
-        };
+        let Some(index) = self.boards.get(&id).and_then(|it| it.state()) else { return };
         let titles =
             index.titles().into_iter().filter(|(key, _)| purged.contains(BoardId { key: *key, ..id }));
         let erasing = Title::erasing(titles.map(|(_, title)| title));
         self.core.context.purged.clean_indexes.insert(id.group);
-        erasing.into_iter().for_each(|update| _ = self.take_edit(id, update.into(), false));
+        if let Some(update) = erasing {
+            self.take_edit(id, update.into(), false);
+            self.boards.get_mut(&id).into_iter().for_each(|index| index.end_share());
+        }
     }
 
     /// Whether the device has evidence that there is such a board, or was one.

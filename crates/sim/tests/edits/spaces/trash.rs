@@ -200,6 +200,48 @@ fn work_that_crosses_a_purge_is_refused_and_can_be_exported_until_it_is_discarde
 }
 
 #[test]
+fn a_newcomer_gets_no_purged_title_however_its_add_follows_the_purge() {
+    for case in ["renamed", "queued", "killed"] {
+        let (mut world, [ann, bob], group, [board, _]) = with_boards(Setup::new(12));
+        let [cat] = world.add_users();
+        lists(&mut world, bob, group);
+        world.isolate(bob);
+        world.act(bob, |core| core.rename_board(board, "board 0, renamed")).unwrap();
+        world.restart(ann);
+        let change = world.purge(ann, &[board]).unwrap();
+        if case == "killed" {
+            world.run_until("it has committed", |world| !is_held(world, relay(0), board));
+            world.kill(ann);
+        } else if case == "renamed" {
+            world.await_outcome(ann, change).unwrap();
+            world.run_for(ms(2_000));
+            world.kill(ann);
+            world.heal();
+            world.run_for(ms(10_000));
+        }
+        world.start(ann);
+        world.commit(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Viewer });
+        world.run_until("it has joined", |world| world.is_member(cat, group));
+        lists(&mut world, cat, group);
+        assert!(world.has_ever_stored(cat, "board 1") && !world.has_ever_stored(cat, "board 0"), "{case}");
+    }
+}
+
+#[test]
+fn a_device_that_has_cleared_a_deleted_group_knows_its_purges_once_the_owner_brings_it_back() {
+    let (mut world, [ann, bob], group, [board, _]) = with_boards(Setup::new(13));
+    world.commit(ann, group, Change::SetOwner { user: world.user(ann) });
+    purge(&mut world, ann, &[board]);
+    world.commit(ann, group, Change::Delete);
+    world.run_for(ms(2_000));
+    world.act(bob, |core| core.clear_group(group)).unwrap();
+    world.commit(ann, group, Change::Undelete);
+    world.restart(bob);
+    world.run_until("it is back", |world| world.is_member(bob, group));
+    assert!(world.device(bob).is_purged(board));
+}
+
+#[test]
 fn a_purge_waits_for_a_majority_across_a_restart() {
     let (mut world, [ann, _], _, [board, _]) = with_boards(Setup::new(6));
     (2..5).for_each(|seat| world.isolate(relay(seat)));
