@@ -172,7 +172,10 @@ pub enum Reason {
     Revoked,
     #[error("the revocation is wrongly signed")]
     BadRevocation,
-    #[error("the invite link is unknown, has expired or has been revoked")]
+    /// A used-up link goes with the next epoch, which as a rule seats its last user's recovery key at once.
+    #[error(
+        "the invite link is unknown, has expired or has been revoked, or has been used as often as it may"
+    )]
     BadInvite,
     #[error("the invite link has expired")]
     ExpiredInvite,

@@ -55,6 +55,8 @@ impl Refused {
             (OWNS_NOTHING, Code::NotAllowed),
             (HAS_LAPSED, Code::Deleted),
             (NEEDS_TEAMS, Code::NeedsUpgrade),
+            // The words of release 0.7.
+            ("is unknown, has expired or has been revoked", Code::BadInvite),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),
