@@ -21,7 +21,9 @@ const secret = [...randomBytes(32)];
 function wrap(page: Page, secret: number[], key?: string): Promise<string> {
   return page.evaluate(
     ({ secret, key }) =>
-      client.wrapRecoveryKey(Uint8Array.from(secret), key).catch((error: TessellateError) => error.code),
+      client
+        .wrapRecoveryKey(Uint8Array.from(secret), key)
+        .catch((error: unknown) => (error as TessellateError).code),
     { secret, key },
   );
 }
@@ -32,7 +34,7 @@ function signIn(page: Page, vault: string, secret: number[]): Promise<string> {
     ({ vault, secret }) =>
       lib
         .start({ signIn: { vault, secret: Uint8Array.from(secret) }, create: false })
-        .catch((error: TessellateError) => error.code),
+        .catch((error: unknown) => (error as TessellateError).code),
     { vault, secret },
   );
 }
@@ -76,7 +78,9 @@ test('a weak or wrong secret and a missing device are errors that leave nothing 
   assert.equal(await signIn(page, vault, secret.toReversed()), 'wrong-key');
   assert.equal(await signIn(page, vault.slice(0, -2), secret), 'invalid');
   assert.equal(
-    await page.evaluate(() => lib.start({ create: false }).catch((error: TessellateError) => error.code)),
+    await page.evaluate(() =>
+      lib.start({ create: false }).catch((error: unknown) => (error as TessellateError).code),
+    ),
     'no-device',
   );
   assert.equal(await signIn(page, vault, secret), ada.id);

@@ -148,7 +148,7 @@ test('a board comes back from the trash, and work that crosses its purge can be 
           .purge(boards)
           .then(
             () => 'done',
-            (error: TessellateError) => error.code,
+            (error: unknown) => (error as TessellateError).code,
           ),
       { space, boards },
     );
