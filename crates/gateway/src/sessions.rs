@@ -11,7 +11,9 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::charter::Edition;
+use tessellate_wire::codec::Fields;
 use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::framing::variant_of;
 use tessellate_wire::link::Pace;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
@@ -291,7 +293,7 @@ impl Sessions {
         } else {
             session.enqueue(message);
         }
-        cx.to_devices.count(message);
+        cx.to_devices.count_as(kind_of(message), message);
         session.has_live |= pace == Pace::Soon;
         let due = match pace {
             Pace::Now | Pace::Bulk => now,
@@ -356,6 +358,16 @@ impl Sessions {
     /// Lazy writes wait for a turn that something else causes, at most a tick.
     pub fn deadline(&self) -> Option<Time> {
         self.spaced.peek().map(|Reverse((due, _))| *due)
+    }
+}
+
+/// A proof counts as [`ToDevice::Saved`] in its short form too.
+fn kind_of(message: &[u8]) -> Option<usize> {
+    const SHORT_SAVED: (u32, u32) = (24, 4);
+    const SAVED: usize = 10;
+    match Fields(message).value::<(u32, _)>() {
+        Some((_length, SHORT_SAVED)) => Some(SAVED),
+        _ => variant_of(message),
     }
 }
 

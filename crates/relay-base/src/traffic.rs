@@ -31,7 +31,13 @@ impl<M: VariantNames> Meter<M> {
     /// Messages that were encoded together count as one, of the first's kind.
     #[inline]
     pub fn count(&mut self, encoded: &[u8]) {
-        if let Some(flow) = variant_of(encoded).and_then(|kind| self.0.get_mut(kind)) {
+        self.count_as(variant_of(encoded), encoded)
+    }
+
+    /// For a message that stands for one of this variant.
+    #[inline]
+    pub fn count_as(&mut self, variant: Option<usize>, encoded: &[u8]) {
+        if let Some(flow) = variant.and_then(|kind| self.0.get_mut(kind)) {
             flow.messages += 1;
             flow.bytes += encoded.len() as u64;
         }
