@@ -30,6 +30,14 @@ pub fn with_true_length(frame: &[u8]) -> Vec<u8> {
     encode(&Bytes::copy_from_slice(body))
 }
 
+/// The start of a message, read as a plain one and as one that holds another message behind its variant.
+fn cut_at(message: &[u8], end: usize) -> [Vec<u8>; 2] {
+    let start = &message[..end];
+    let fields = codec::decode_first::<(u64, u32)>(start).map_or(&[][..], |(_, fields)| fields);
+    let holding = [&start[..end - fields.len()], &with_true_length(fields)].concat();
+    [with_true_length(start), with_true_length(&holding)]
+}
+
 /// Whatever decodes encodes again to the same message, and to no more bytes. Fields of a later release change nothing
 /// in a known one. Returns whether there was a known one.
 fn round_trip_frame<T: Framed + Serialize + DeserializeOwned + PartialEq + Debug>(frame: &[u8]) -> bool {
@@ -37,9 +45,10 @@ fn round_trip_frame<T: Framed + Serialize + DeserializeOwned + PartialEq + Debug
     for message in codec::messages::<T>(frame).flatten() {
         let again = encode(&message);
         // An earlier release's message ends before the fields that were added since.
-        let is_whole = |end: &usize| decode(&with_true_length(&again[..*end])).as_ref() == Ok(&message);
-        let shortest = (1..again.len()).rev().take_while(|end| again[*end] == 0).filter(is_whole).last();
-        bytes += shortest.map_or(again.len(), |end| with_true_length(&again[..end]).len());
+        let ends = (1..again.len()).rev().take_while(|end| again[*end] == 0);
+        let whole =
+            ends.flat_map(|end| cut_at(&again, end)).filter(|cut| decode(cut).as_ref() == Ok(&message));
+        bytes += whole.map(|cut| cut.len()).min().unwrap_or(again.len());
         has_known |= message.as_unknown().is_none();
         if message.as_unknown().is_none() && again[0] != 0 {
             let grown = with_true_length(&[&again, &frame[..frame.len().min(8)]].concat());
