@@ -123,11 +123,13 @@ impl Transfer {
             Transfer::AttachmentUp => file.clone(),
             Transfer::LargeEditUp => super::noisy_text(bytes),
             Transfer::BacklogUp => {
-                let (key, value) = (|nth: usize| nth.to_string(), "x".repeat(bytes / 10));
+                // They become one large edit, which is compressed.
+                let (key, value) = (|nth: usize| nth.to_string(), |nth| super::noisy_text(bytes / 10 + nth));
                 // A line that carries nothing leaves them in the outbox.
                 line.narrow(0);
-                let offline =
-                    |nth| ann.run(&["board", "set", &id, &key(nth), &value, "--timeout", "0.2"]).expect(3);
+                let offline = |nth| {
+                    ann.run(&["board", "set", &id, &key(nth), &value(nth), "--timeout", "0.2"]).expect(3)
+                };
                 tokio::task::block_in_place(|| (0..10).for_each(|nth| _ = offline(nth)));
                 String::new()
             }
