@@ -77,6 +77,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [What a version holds, and what ends it](what-a-version-holds.md)
 - [Holding a link's guests](holding-a-links-guests.md)
 - [Embargoes: an add that waits for no snapshot](embargoes.md)
+- [Proposing without promises](early-proposals.md)
+- [Ten thousand seats](ten-thousand-seats.md)
+- [Viewers that follow an epoch by their slice](viewers-follow-slices.md), a design
+- [A group's owner, offboarding and undeleting](owners.md)
 
 ## Consensus
 
@@ -135,6 +139,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Owners recover by themselves](owners-recover-by-themselves.md)
 - [The stalls that were known at 0.6.0](stalls-of-0.6.md)
 - [Stepping back by the wait](stepping-back-by-the-wait.md)
+- [The ladder: what a slow node gives up](the-ladder.md)
+- [Bridging stalls](bridging-stalls.md)
 - [Reactions that make less work than they save](cheap-reactions.md)
 
 ## Failures, before the chooser and flow control
@@ -167,6 +173,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Health comes from what a node can do](health-from-what-a-node-can-do.md)
 - [Asking the relays for the newest federation](asking-for-the-newest-federation.md)
 - [A store far larger than memory](a-large-store.md)
+- [Fetching cold data on other threads](fetching-cold-data.md)
 
 ## Cost and latency
 
@@ -201,6 +208,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Closing the cells](closing-the-cells.md)
 - [The lane: what a node does for one edit, cursor or copy](the-lane.md)
 - [An eighth of the peak, with health by the wait and closed cells](an-eighth-of-the-peak-on-0.8.md)
+- [Cheaper edits](cheaper-edits.md)
+- [Leaner trunks, without leaving QUIC](leaner-trunks.md)
+- [An eighth of the peak, with bridges and the ladder](an-eighth-after-the-redesigns.md)
 
 ## The app and the package
 
