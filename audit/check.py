@@ -162,10 +162,19 @@ def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
             yield f"the revocation of {device} never ended"
 
 
+def keeps_an_overtaken_edit(team: TeamHistory, call: Event) -> bool:
+    """A `sync` says so if an unconfirmed edit of the one key that several write has met a value that it had not seen."""
+    if call["op"] != "sync" or "were refused" not in call["err"]:
+        return False
+    own = [other for other in team.calls if other["device"] == call["device"] and other["start"] <= call["start"]]
+    was_left = any(other["op"] == "set" and other["key"] == "contested" and other["exit"] != 0 for other in own)
+    return was_left and any("`set` of `contested` was not made" in other["err"] for other in own)
+
+
 def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:
     for call in team.calls:
         is_outsider = call["end"] > team.visit(call).removal_asked and call["op"] != "export"
-        may_be_refused = is_outsider or call["op"] == "forbidden"
+        may_be_refused = is_outsider or call["op"] == "forbidden" or keeps_an_overtaken_edit(team, call)
         if call["exit"] not in (0, 3, KILLED) and not (call["exit"] == 1 and may_be_refused):
             yield f"{name(call)} exited with {call['exit']}: {call['err']}"
     for op in ("show", "status"):

@@ -88,6 +88,8 @@ impl Session {
             return Ok(None);
         }
         let is_read = self.wait_until(self.halfway(), self.read(&board)).await?.is_some();
+        // Without a majority the read ends just then too, and the timeout may come first.
+        let is_read = is_read || board.status()?.is_caught_up;
         if board.status()?.is_synced {
             self.wait_until(self.halfway(), self.send_postponed(|other| other.group == id.group)).await?;
         }
