@@ -148,8 +148,10 @@ impl Standbys {
         }
         let room = cx.limits.sessions.saturating_mul(ROOM_PERCENT) / 100;
         let excess = sessions.len().saturating_sub(self.leaving + room).min(ASKED_TO_LEAVE_PER_TICK);
-        let asked: Vec<_> = std::iter::from_fn(|| self.ranked.pop_last()).take(excess).collect();
+        let mut asked: Vec<_> = std::iter::from_fn(|| self.ranked.pop_last()).take(excess).collect();
         let Some(&(lowest, _)) = asked.last() else { return };
+        let team = self.ranked.extract_if((lowest, SessionId(0)).., |_| true);
+        asked.extend(team.take(ASKED_TO_LEAVE_PER_TICK));
         self.leaving += asked.len();
         let from_rank = self.ranked.last().map_or(0, |(rank, _)| rank.saturating_add(1).min(lowest));
         tell(cx, sessions, Pace::Lazy, &ToDevice::NoRoom { from_rank }, asked.into_iter().map(|(_, id)| id));

@@ -102,6 +102,21 @@ impl Link {
             }
             spent.push(candidate.id);
         }
+        // A standby that is still busy stays one, so that the next try needs no handshake either.
+        let stays = |one: &Connection| {
+            spent.contains(&one.id)
+                && one.watches.is_some()
+                && one.says_it_is_busy()
+                && one.reach() == Condition::Ready
+        };
+        if let Some(index) = self.candidates.iter().position(stays)
+            && self.standby.is_none()
+            && !self.is_in_trouble(now)
+        {
+            let connection = self.candidates.remove(index);
+            self.stand_by(connection, federation);
+            self.review_standby(now);
+        }
         self.close_candidates(|candidate| spent.contains(&candidate.id));
         while let Some((_, relay)) = self.next_dial(now).filter(|(at, _)| *at <= now) {
             let better = self.gateways.better.filter(|better| better.relay == relay && !self.is_network_new);
@@ -157,11 +172,11 @@ impl Link {
         expiries.chain(changes).chain(self.ping_due(now)).chain(self.next_dial(now).map(|(at, _)| at)).min()
     }
 
-    /// Whether only the own relay's word that it is busy keeps the device from a better relay.
-    pub(super) fn is_better_relay_busy(&self, now: Time) -> bool {
-        let mut busy =
-            RelayId::ALL.into_iter().filter(|relay| self.relays.hearsay(*relay) == Some(Condition::Impaired));
-        busy.any(|relay| self.may_be_gain(relay, Condition::Ready, now))
+    /// Whether only the own relay's word that it is in this condition keeps the device from a better relay.
+    pub(super) fn is_better_relay(&self, condition: Condition, now: Time) -> bool {
+        let mut kept_from =
+            RelayId::ALL.into_iter().filter(|relay| self.relays.hearsay(*relay) == Some(condition));
+        kept_from.any(|relay| self.may_be_gain(relay, Condition::Ready, now))
     }
 
     pub(super) fn is_in_trouble(&self, now: Time) -> bool {
@@ -270,6 +285,7 @@ impl Link {
                 .filter(|relay| !is_dialled(*relay) && self.is_worth_dialling(*relay, now))
         };
         let open_at = |relay| match condition == Condition::Ready && self.may_replace_session(relay, now) {
+            true if self.standby.as_ref().map(|it| it.node) == self.gateways.best(relay) => Time(0),
             true => self.gateways.best_open_at(relay),
             false => self.gateways.open_at(relay),
         };

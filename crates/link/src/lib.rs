@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use tessellate_device_base::agenda;
 use tessellate_wire::budget::Budget;
+use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, Request, ToRelay};
 use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, RelaySet, Release, Time};
 
@@ -42,8 +43,8 @@ use self::session::Session;
 pub use self::session::Trouble;
 use self::spreading::Spreading;
 use self::timers::{
-    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, PING_WHEN_WATCHED, SLACK, STEP_WITHIN,
-    Slowest, TOKEN_EVERY, WORD_HOLDS_FOR,
+    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, PING_WHEN_WATCHED, SETTLE_IN, SLACK,
+    STEP_WITHIN, Slowest, TOKEN_EVERY, WORD_HOLDS_FOR,
 };
 
 /// The bucket's size. Optional dials may use only a quarter, so that some is left for a failover.
@@ -131,7 +132,7 @@ impl Link {
 
     /// The own relay may have yet to notice that this one has failed.
     pub fn has_just_lost(&self, relay: RelayId, now: Time) -> bool {
-        self.lost.is_some_and(|(lost, at)| lost == relay && now - at < timers::SETTLE_IN)
+        self.lost.is_some_and(|(lost, at)| lost == relay && now - at < SETTLE_IN)
     }
 
     /// How many relays are in reach and not busy. Any others may be late to answer, or lack recent records.
@@ -466,12 +467,16 @@ impl Link {
         let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(PING_AFTER));
         // Nobody tells a device when a relay stops being busy, or goes on being so.
         let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());
-        let better_is_busy = (self.was_in_use(now) && self.is_better_relay_busy(now)).then_some(now);
+        let better_is_busy =
+            (self.was_in_use(now) && self.is_better_relay(Condition::Impaired, now)).then_some(now);
+        // A device that was quiet has not been told if it is back.
+        let better_is_silent = (self.was_in_use(now) && self.is_better_relay(Condition::Silent, now))
+            .then_some(session.connection.pinged_at + SETTLE_IN);
         // Only a prompt pong ends a reader's backoff, and one that keeps getting records has no other cause to ping.
         let has_backoff =
             (self.was_in_use(now) && self.backoff.has_begun() && self.backoff.ends_if_served().is_none())
                 .then_some(session.connection.pinged_at + CALM_AFTER);
-        let poll = own_is_busy.into_iter().chain(better_is_busy).chain(has_backoff);
+        let poll = own_is_busy.into_iter().chain(better_is_busy).chain(better_is_silent).chain(has_backoff);
         Some(poll.map(|at| at.max(session.connection.pinged_at + PING_IN_USE)).fold(due, Time::min))
     }
 
