@@ -1,0 +1,61 @@
+# Bridging stalls
+
+**A standby now passes on a board's records and takes copies of edits while the session's node is late, and nobody moves.** That replaces the move on a warning, its undoing, and the distrust of a standby that was wrong.
+
+## The problem
+
+Rented hosts stall a node for 100 to 500 ms, many times a minute. After 165 ms its standbys warned, and all of its devices moved and came back. The standby was then not believed for a minute, so the next stall was waited out.
+[Runs on such hosts](an-eighth-of-the-peak-on-0.8.md) had 22,000 to 119,000 false alarms in 45 s, and a seen p99 of seconds.
+
+## What it gains
+
+`workloads/stalls.toml` stalls each node eight times a minute, then silences one relay and kills another.
+
+FIGURES
+
+## The limit
+
+Let *d* be the one-way time between the two relays, 46 to 59 ms. The standby misses the pulses 66 to 100 ms after the last one came, which was sent *d* earlier. The device hears of it after another *d*, and its copy needs two more to reach a colleague.
+So an edit that is made as a stall begins shows after about 4 *d* + 83 = 280 ms, of which 2 *d* is the detour. **A stall shorter than that is not shortened for a team in one region.** It only costs no moves.
+A viewer of another region's edit waits 2 *d* + 83. In the simulator, no key of three typists takes over 320 ms in stalls of up to 3 s.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| How does a viewer get records? | It subscribes at the standby when warned | One more round trip, and a subscription for every open board, quiet or not, with its witnesses and its row on leaving. |
+| | A dormant seat at the owner | Every rule that evicts a reader would have to know it, and each record would look for it. |
+| | **The owner notes where its last 400 ms of runs begin. The gateway names the viewers when a stall begins.** | Chosen. Each delivery is checked like a fetch, so no rule of removal changes. A quiet board costs no write. |
+| What does the device do with them? | It reads them into its cursor | A lying standby could tell another story of a log. The honest session would then contradict the cursor, and be blamed. |
+| | **It merges each stream's next edit, and keeps it as one that its relay has yet to deliver** | Chosen. That state existed for failovers, with the rule that an own edit which builds on it is not yet saved. |
+| When does an author copy? | Whenever a save is late | In an overload every edit would be stored twice. |
+| | When the standby says so | The standby would have to write to all 6,400 devices in each stall. |
+| | **When records are bridged to it, or once unasked. The standby ignores copies unless it misses pulses.** | Chosen. The unasked copy follows only a prompt save, and at most one in 2 s. |
+| Who watches another cell's node? | The standby's node | Every two nodes would need a trunk, as [in 0.7](closing-the-cells.md). |
+| | **Its sibling in that cell, which passes on each change** | Chosen. It also lets a large board's viewers be bridged when its owner stalls behind their gateway. |
+| When does the session move? | **After 0.7 s and an unanswered ping** | A lie costs one ping, so nothing is left to undo or distrust. |
+
+## What a calm day pays
+
+By count, not by measurement: a node appends 80 bytes to a ring for each run, which holds about 5,000. A standby has about 70 bytes more, and `StandBy` 33 more for each board.
+CALM
+
+## What I got wrong
+
+- **I deleted `Warned` with the undoing.** A relay that was cut off just after a pause allowed its peers 5 s of silence, and answered pings meanwhile. Its editors' saves then stalled for 3.2 s. A warned gateway now says at once that it hears nobody.
+- I expected the standby's receipts to bridge every save. An edit that builds on another's recent one still waits for witnesses, which only the session asks. It is shown, but saved only when the stall ends.
+- The standby's third receipt settled an edit before the session had sent it back by its digest, which would have cost a subscription. The device takes only two from a standby. I found that by reading.
+- A closed socket moves devices 70 ms before their node is missed, so at first a kill bridged nobody. The gateway now remembers them for half a second.
+
+## Coming home
+
+One fit of 3 s kept 1,741 devices away for half a minute, and any 1% that is away sets the p99. A device now keeps a busy or paused home as its standby. It avoids it for 2 s in place of 4, and forgets a fit after 15 s in place of 300.
+In the simulator it is home within 4 s of each of eight fits, with no handshake. The way home after a kill needs a handshake, and is still spread over 25 s.
+
+## What is left
+
+- A copy and its original are both stored, unless the standby has the original first. Readers drop one. A node that has just stalled could look for repeats.
+- Cursors are not bridged.
+- A node that is slow but sends its pulses is not bridged. It [steps back](stepping-back-by-the-wait.md) itself.
+- A device has no standby for up to half a minute after it starts.
+- A switch of boards still costs two handshakes. Staying put [was rejected](closing-the-cells.md#staying-put-for-a-short-visit) because an owner behind another gateway was left late. Such an owner is now bridged, so that is worth trying again.
