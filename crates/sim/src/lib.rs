@@ -35,7 +35,7 @@ pub use interceptor::Interceptor;
 pub use liar::Lie;
 pub use longhand::Longhand;
 pub use runner::{Command, Violation, run_seeds};
-pub use seeded::{Moves, Outcome, run_moving_seed, run_seed};
+pub use seeded::{Moves, Outcome, run_moving_seed, run_seed, run_stalling_seed};
 pub use thief::{Theft, keys_mail};
 pub use world::{
     Dev, Fate, LATER_FEATURE, Message, NamesBoard, Packet, Place, Setup, SimDevice, Traffic, Weather, World,

@@ -12,6 +12,7 @@ mod mischief;
 mod moving;
 mod narrowing;
 mod plan;
+mod stalls;
 mod starving;
 mod theft;
 mod upgrading;
@@ -33,6 +34,7 @@ use self::narrowing::Narrowing;
 pub use self::narrowing::UploadCost;
 pub use self::narrowing::has_narrow_lines;
 pub use self::plan::Plan;
+use self::stalls::Stalls;
 use self::starving::Starving;
 use self::theft::Thief;
 use self::upgrading::Upgrading;
@@ -54,11 +56,23 @@ pub struct Outcome {
 
 /// Plays the seed, and panics if a promise breaks.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
+    play(seed, is_tracing, None)
+}
+
+/// The same on hosts that keep stalling. Returns how many messages were bridged.
+pub fn run_stalling_seed(seed: u64, is_tracing: bool) -> usize {
+    let mut stalls = Stalls::default();
+    play(seed, is_tracing, Some(&mut stalls));
+    stalls.bridged()
+}
+
+fn play(seed: u64, is_tracing: bool, mut stalls: Option<&mut Stalls>) -> Outcome {
     let mut dice = Dice::new(seed);
     let rng = &mut dice.next("setup");
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
+    stalls.iter_mut().for_each(|stalls| stalls.begin(&mut world));
     let mut buckets = Buckets::begin(seed, &mut work, &mut world);
     let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
@@ -74,6 +88,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
             work.begin_absence(&mut world, &mut dice.next("absence"));
         }
         faults.step(&mut world, &mut dice.next("faults"));
+        stalls.iter_mut().for_each(|stalls| stalls.step(&mut world, &mut dice.next("stalls")));
         work.step(&mut world, &mut dice.next("work"));
         buckets.step(&mut world);
         cold_reads.step(&mut world);
@@ -88,6 +103,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     if plan.liar.as_ref().is_some_and(|liar| !liar.never_stops) {
         world.stop_tampering();
     }
+    stalls.iter_mut().for_each(|stalls| stalls.end(&mut world));
     starving.end(&mut world);
     cold_reads.end(&mut world);
     mischief.end(&mut world);
