@@ -9,7 +9,7 @@ use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{LONGEST_BRIDGE, PULSE, WATCH_LASTS};
+use super::timers::{LIMPS_FOR, LONGEST_BRIDGE, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
@@ -45,6 +45,10 @@ struct Watched {
     /// `None` until it sends pulses, since a gap then means nothing.
     missed: Option<u32>,
     lapse: Lapse,
+    /// When the last lapse ended.
+    heard_again_at: Option<Time>,
+    /// Until then it stays late although it is heard. Each further gap puts that off.
+    limps_until: Option<Time>,
 }
 
 impl Watched {
@@ -133,7 +137,11 @@ impl Pulses {
         if let Some(watched) = self.watched.get_mut(&from) {
             // After a silence it may have restarted, and forgotten its watchers.
             watched.missed = watched.missed.filter(|_| watched.lapse != Lapse::Silent).map(|_| 0);
-            watched.set_lapse(cx, from, Lapse::None, &mut self.changes);
+            let is_limping = watched.lapse == Lapse::Late && watched.limps_until > Some(cx.now());
+            if watched.lapse != Lapse::None && !is_limping {
+                (watched.heard_again_at, watched.limps_until) = (Some(cx.now()), None);
+                watched.set_lapse(cx, from, Lapse::None, &mut self.changes);
+            }
         }
     }
 
@@ -170,6 +178,11 @@ impl Pulses {
                 continue;
             };
             *missed = missed.saturating_add(1);
+            // A node that stalls again at once is short of time, and its work waits between the gaps too.
+            let has_relapsed = watched.heard_again_at.is_some_and(|at| cx.now() - at < LIMPS_FOR);
+            if *missed >= LOOKS_UNTIL_LATE && (has_relapsed || watched.limps_until.is_some()) {
+                watched.limps_until = Some(cx.now() + LIMPS_FOR);
+            }
             let lapse = match *missed {
                 LOOKS_UNTIL_SILENT.. if can_take_over(cx, node) => Lapse::Silent,
                 LOOKS_UNTIL_LATE.. if cx.health.is_ready() => Lapse::Late,

@@ -28,11 +28,6 @@ impl Link {
         }
     }
 
-    /// The session's relay has shown that it is not stalled.
-    pub fn end_bridging(&mut self) {
-        self.bridging.spell = None;
-    }
-
     /// When the standby began to ask for copies, if it still does.
     pub fn bridged_since(&self, now: Time) -> Option<Time> {
         let (id, spell) = self.bridging.spell.as_ref()?;
@@ -42,7 +37,7 @@ impl Link {
     /// When to copy unasked an edit that has been unsaved since then.
     pub fn copy_due(&self, sent_at: Time) -> Option<Time> {
         let due = sent_at + self.usual_save();
-        self.bridge().and(Some(due)).filter(|due| *due >= self.bridging.asks_from)
+        self.bridge().and(Some(due)).filter(|due| *due >= self.bridging.asks_from && !self.is_slow())
     }
 
     pub fn send_copy(&mut self, request: Request, now: Time) {
@@ -57,13 +52,15 @@ impl Link {
     pub(super) fn note_save_time(&mut self, took: Duration, now: Time) {
         if took > self.usual_save() {
             self.bridging.asks_from = now + COPY_UNASKED_EVERY;
+        } else {
+            self.bridging.spell = None;
         }
     }
 
-    /// The standby, even while it is a candidate. On a slow line a copy would only delay the original.
+    /// The standby, even while it is a candidate. On a full network a copy would only add to the cause.
     fn bridge(&self) -> Option<&Connection> {
         let can_bridge = |one: &&Connection| one.watches.is_some() && one.has(Features::BRIDGING);
-        self.standby.iter().chain(&self.candidates).find(can_bridge).filter(|_| !self.is_slow())
+        self.standby.iter().chain(&self.candidates).find(can_bridge).filter(|_| !self.is_congested())
     }
 
     fn usual_save(&self) -> Duration {

@@ -22,7 +22,6 @@ type ProofRow = (SavedProof, Vec<Range<u64>>);
 
 impl Outbox {
     pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, proof: SavedProof) {
-        core.context.link.end_bridging();
         if !self.take_proof(core, proof) {
             core.context.report(Trouble::Wrong);
         }
