@@ -8,12 +8,13 @@ use tessellate_wire::bridge::{Lapse, Viewer};
 use tessellate_wire::budget::Budget;
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::link::{Pace, Up};
+use tessellate_wire::peer::Health;
 use tessellate_wire::{BoardId, NodeId, Time, Topic};
 
 use super::Gateway;
 use super::sessions::Stage;
 use super::standbys::tell;
-use super::timers::{BRIDGES_BURST, LONGEST_BRIDGE};
+use super::timers::{BRIDGE_LASTS, BRIDGES_BURST};
 use crate::SessionId;
 use crate::context::Context;
 
@@ -38,19 +39,22 @@ struct Bridge {
 impl Gateway {
     /// Call it in each turn.
     pub fn tend_bridges(&mut self, cx: &mut Context) {
-        self.pulses.beat(cx);
+        let has_looked = self.pulses.beat(cx);
         for (node, lapse) in std::mem::take(&mut self.pulses.changes) {
             if lapse == Lapse::None {
                 self.end_bridges(cx, |late, _| late == node);
-            } else if !self.bridges.open.contains_key(&node) {
+            } else {
                 self.begin_bridge(cx, node);
             }
             if lapse == Lapse::Silent {
                 tell(cx, &mut self.sessions, Pace::Now, &ToDevice::Unheard(node), self.standbys.of(node));
             }
         }
-        let (now, is_ready) = (cx.now(), cx.health.is_ready());
-        self.end_bridges(cx, |_, bridge| bridge.until <= now || !is_ready);
+        if has_looked {
+            let (now, can_go_on) = (cx.now(), can_bridge(cx));
+            self.end_bridges(cx, |_, bridge| bridge.until <= now || !can_go_on);
+            Vec::from_iter(self.pulses.late()).into_iter().for_each(|late| self.begin_bridge(cx, late));
+        }
     }
 
     /// A standby has come, whose nodes may be late already.
@@ -97,8 +101,11 @@ impl Gateway {
     }
 
     fn begin_bridge(&mut self, cx: &mut Context, late: NodeId) {
-        if cx.health.is_ready() && self.bridges.budget.wait(cx.now(), BRIDGES_BURST).is_zero() {
-            let bridge = Bridge { until: cx.now() + LONGEST_BRIDGE, owners: BTreeSet::new() };
+        if can_bridge(cx)
+            && !self.bridges.open.contains_key(&late)
+            && self.bridges.budget.wait(cx.now(), BRIDGES_BURST).is_zero()
+        {
+            let bridge = Bridge { until: cx.now() + BRIDGE_LASTS, owners: BTreeSet::new() };
             self.bridges.open.insert(late, bridge);
             self.add_viewers(cx, late, self.standbys.all_behind(late).collect());
         }
@@ -132,4 +139,9 @@ impl Gateway {
                 .for_each(|owner| self.uplinks.send(cx, owner, Up::Unbridge { late }, 0));
         }
     }
+}
+
+/// A node that only sends devices away can still do it, and it costs that node far less than their moves would.
+fn can_bridge(cx: &Context) -> bool {
+    Health { room: u8::MAX, ..cx.health }.is_ready()
 }

@@ -321,7 +321,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Hurry) => {
                 session.sends_copies = false;
-                self.standbys.note_moved(&mut self.pulses, id, cx.now());
+                self.standbys.remove(&mut self.pulses, id, cx.now());
                 if session.subscribed.is_empty() && !self.lobby.holds(id) {
                     self.enter_lobby(cx, id, true);
                 }

@@ -4,12 +4,14 @@
 //! another cell is watched through the sibling in that cell, or every two nodes would need a trunk.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use tessellate_relay_base::timers::SLOW_WAIT;
 use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{LIMPS_FOR, LONGEST_BRIDGE, PULSE, WATCH_LASTS};
+use super::timers::{BRIDGE_LASTS, LIMPS_FOR, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
@@ -27,6 +29,8 @@ pub struct Pulses {
     /// The nodes that watch this one, and when each last said so.
     watchers: BTreeMap<NodeId, Time>,
     next: Time,
+    /// Its own pulses say that it is.
+    is_late: bool,
     /// Since another relay was heard.
     quiet_ticks: u32,
     /// For the gateway to act on.
@@ -36,7 +40,7 @@ pub struct Pulses {
 #[derive(Default)]
 struct Watched {
     standbys: usize,
-    /// Standbys that have just become sessions may still need to be bridged.
+    /// A standby that names new boards comes back at once.
     needed_until: Time,
     /// Those that it is watched for, and when each last asked.
     siblings: BTreeMap<NodeId, Time>,
@@ -93,7 +97,7 @@ impl Pulses {
 
     pub fn unwatch(&mut self, node: NodeId, now: Time) {
         let watched = self.watched.get_mut(&node).expect("it is kept while it has standbys");
-        (watched.standbys, watched.needed_until) = (watched.standbys - 1, now + LONGEST_BRIDGE);
+        (watched.standbys, watched.needed_until) = (watched.standbys - 1, now + BRIDGE_LASTS);
     }
 
     pub fn lapse_of(&self, node: NodeId) -> Lapse {
@@ -124,9 +128,26 @@ impl Pulses {
         }
     }
 
-    pub fn handle_pulse(&mut self, from: NodeId) {
-        let direct = self.watched.get_mut(&from).filter(|watched| watched.through.is_none());
-        direct.into_iter().for_each(|watched| watched.missed = Some(0));
+    pub fn handle_pulse(&mut self, cx: &mut Context, from: NodeId, is_late: bool) {
+        let Some(watched) = self.watched.get_mut(&from).filter(|it| it.through.is_none()) else { return };
+        watched.missed = Some(0);
+        if is_late {
+            watched.limps_until = Some(cx.now() + LIMPS_FOR);
+            watched.set_lapse(cx, from, Lapse::Late, &mut self.changes);
+        }
+    }
+
+    /// Decides whether this node asks to be bridged. Where all are short of time, that would only add to the load.
+    /// Devices that have had to subscribe again see nothing until their requests have stopped waiting.
+    pub fn review(&mut self, cx: &Context, has_gaps: bool, requests_wait: Duration) {
+        let is_outdone = |others: Duration| cx.ladder.strain() >= SLOW_WAIT.max(2 * others);
+        self.is_late = cx.peers.strain_of_two().is_some_and(|others| {
+            has_gaps || is_outdone(others) || self.is_late && requests_wait >= SLOW_WAIT
+        });
+    }
+
+    pub fn late(&self) -> impl Iterator<Item = NodeId> {
+        self.watched.iter().filter(|(_, watched)| watched.lapse == Lapse::Late).map(|(node, _)| *node)
     }
 
     /// Any frame has come from the node.
@@ -166,13 +187,15 @@ impl Pulses {
         (!self.watchers.is_empty() || self.watched.values().any(is_awaited)).then_some(self.next)
     }
 
-    /// Sends this node's pulse and looks for the others', if it is time.
-    pub fn beat(&mut self, cx: &mut Context) {
+    /// Sends this node's pulse and looks for the others', if it is time. Returns whether it was.
+    pub fn beat(&mut self, cx: &mut Context) -> bool {
         if cx.now() < self.next {
-            return;
+            return false;
         }
         self.next = cx.now() + PULSE;
-        self.watchers.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Pulse));
+        let pulse = PeerMessage::Pulse { is_late: self.is_late };
+        self.watchers.keys().for_each(|node| cx.send(*node, Lane::Control, &pulse));
+        let has_time = cx.health.is_ready() && cx.ladder.strain() < SLOW_WAIT;
         for (&node, watched) in &mut self.watched {
             let Some(missed) = watched.missed.as_mut().filter(|_| watched.lapse != Lapse::Silent) else {
                 continue;
@@ -180,16 +203,17 @@ impl Pulses {
             *missed = missed.saturating_add(1);
             // A node that stalls again at once is short of time, and its work waits between the gaps too.
             let has_relapsed = watched.heard_again_at.is_some_and(|at| cx.now() - at < LIMPS_FOR);
-            if *missed >= LOOKS_UNTIL_LATE && (has_relapsed || watched.limps_until.is_some()) {
+            if *missed >= LOOKS_UNTIL_LATE && has_time && (has_relapsed || watched.limps_until.is_some()) {
                 watched.limps_until = Some(cx.now() + LIMPS_FOR);
             }
             let lapse = match *missed {
                 LOOKS_UNTIL_SILENT.. if can_take_over(cx, node) => Lapse::Silent,
-                LOOKS_UNTIL_LATE.. if cx.health.is_ready() => Lapse::Late,
+                LOOKS_UNTIL_LATE.. if has_time => Lapse::Late,
                 _ => continue,
             };
             watched.set_lapse(cx, node, lapse, &mut self.changes);
         }
+        true
     }
 }
 

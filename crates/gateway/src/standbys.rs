@@ -1,6 +1,6 @@
 //! Connections that devices keep open here in case their own gateway stalls or fails.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use indexmap::IndexMap;
 use smallvec::SmallVec;
@@ -13,7 +13,7 @@ use tessellate_wire::{BoardId, NodeId, RelayId, RelaySet, Time, encode};
 
 use super::pulses::Pulses;
 use super::sessions::Sessions;
-use super::timers::{BRIDGED_AFTER_MOVE, ROOM_MADE_AFTER};
+use super::timers::ROOM_MADE_AFTER;
 use crate::SessionId;
 use crate::context::Context;
 
@@ -34,8 +34,6 @@ pub struct Standbys {
     counts: [usize; RELAYS],
     /// The relays whose devices here have been told that they are too many.
     crowds: RelaySet,
-    /// Those that have just become sessions. A closed socket moves devices before their node is missed here.
-    moved: VecDeque<(Time, SessionId, Standby)>,
 }
 
 struct Standby {
@@ -88,22 +86,11 @@ impl Standbys {
     }
 
     pub fn remove(&mut self, pulses: &mut Pulses, id: SessionId, now: Time) {
-        self.take(pulses, id, now);
-    }
-
-    /// It has become its device's session.
-    pub fn note_moved(&mut self, pulses: &mut Pulses, id: SessionId, now: Time) {
-        let standby = self.take(pulses, id, now);
-        self.moved.extend(standby.map(|standby| (now, id, standby)));
-    }
-
-    fn take(&mut self, pulses: &mut Pulses, id: SessionId, now: Time) -> Option<Standby> {
-        let standby = self.open.swap_remove(&id)?;
+        let Some(standby) = self.open.swap_remove(&id) else { return };
         self.leaving -= usize::from(standby.rank.is_some_and(|rank| !self.ranked.remove(&(rank, id))));
         standby.in_use.inspect(|node| self.counts[node.relay.index()] -= 1);
         let owners = standby.boards.iter().map(|(_, owner)| *owner);
         owners.chain(standby.in_use).for_each(|node| pulses.unwatch(node, now));
-        Some(standby)
     }
 
     /// Those whose devices use this gateway.
@@ -121,8 +108,7 @@ impl Standbys {
     }
 
     pub fn all_behind(&self, node: NodeId) -> impl Iterator<Item = (SessionId, BoardId)> {
-        let all = self.open.iter().chain(self.moved.iter().map(|(_, id, standby)| (id, standby)));
-        all.flat_map(move |(id, standby)| standby.boards_behind(node).map(|board| (*id, board)))
+        self.open.iter().flat_map(move |(id, standby)| standby.boards_behind(node).map(|board| (*id, board)))
     }
 
     /// One to close, if the node is nearly full. A standby must never keep out a device that has no relay.
@@ -132,8 +118,6 @@ impl Standbys {
     }
 
     pub fn tick(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        while self.moved.pop_front_if(|(at, ..)| cx.now() - *at > BRIDGED_AFTER_MOVE).is_some() {}
-        self.moved.shrink_to(2 * self.moved.len());
         cx.id.relay.others().for_each(|relay| self.weigh_crowd(cx, sessions, relay));
         self.make_room(cx, sessions);
     }

@@ -38,12 +38,10 @@ pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 pub const PULSE: Duration = Duration::from_millis(33);
 /// After such a node last asked: it gets no more pulses.
 pub const WATCH_LASTS: Duration = Duration::from_secs(30);
-/// A node that has been late twice within this has had no further gap: it is no longer late.
+/// A node that has said it is late, or has been late twice within this, has shown no more of that: it is no longer late.
 pub const LIMPS_FOR: Duration = Duration::from_secs(1);
-/// A node is still late: its devices are no longer bridged. They have moved by now, unless it serves them well.
-pub const LONGEST_BRIDGE: Duration = Duration::from_secs(4);
-/// A standby has become a session: it is no longer bridged if its former node turns out to be late.
-pub const BRIDGED_AFTER_MOVE: Duration = Duration::from_millis(500);
+/// After a bridge began: it ends. If its node is still late and not silent, another begins, for those who stand by now.
+pub const BRIDGE_LASTS: Duration = Duration::from_secs(4);
 /// Bridges are this far ahead of their budget: no more begin.
 pub const BRIDGES_BURST: Duration = Duration::from_secs(2);
 /// After a node or a peer of it was last in trouble: standbys beyond its room are asked to leave. Until then a crowd

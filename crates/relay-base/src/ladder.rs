@@ -86,6 +86,11 @@ impl Ladder {
         self.wait.max(2 * WIDEST_SPACING * (self.rung == Rung::Starved).into())
     }
 
+    /// The wait that devices have met in the last second.
+    pub fn strain(&self) -> Duration {
+        self.strain
+    }
+
     /// The wait that devices have met over the last seconds.
     pub fn usual_strain(&self) -> Duration {
         self.usual[0]

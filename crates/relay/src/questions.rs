@@ -58,7 +58,7 @@ mod tests {
             let mut questions = Questions::default();
             for number in 0..3 {
                 let from = NodeId { relay: RelayId::ALL[0], number };
-                questions.push(Time(100_000 * u64::from(number)), from, PeerMessage::Pulse);
+                questions.push(Time(100_000 * u64::from(number)), from, PeerMessage::Watch);
             }
             Vec::from_iter(std::iter::from_fn(|| Some(questions.pop(Time(1000 * now_ms))?.0.number)))
         };

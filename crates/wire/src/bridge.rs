@@ -2,6 +2,7 @@
 //!
 //! A standby's node gets every record anyway. While the pulses of a node that serves the device are late, it passes on
 //! the records of the device's open boards, and takes copies of its unsaved edits. At other times it ignores those.
+//! An owner does the same for a reader whose new subscription has to wait.
 
 use serde::{Deserialize, Serialize};
 

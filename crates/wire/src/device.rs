@@ -207,6 +207,9 @@ pub struct Opening {
     pub nonce: u64,
     pub relays: RelaySet,
     pub is_routine: bool,
+    /// The reader has been following the board, and wants to be [bridged](crate::bridge) if this request has to wait.
+    #[serde(default)]
+    pub was_live: bool,
 }
 
 /// Enough of a record for a relay to find it among a topic's latest.
@@ -402,7 +405,8 @@ pub enum ToDevice {
         board: BoardId,
         user: UserId,
     },
-    /// To a standby: a node that serves the device is late. These are the board's latest records, and the relay's epoch.
+    /// A node that serves the device is late, or its subscription waits. These are the board's latest records, and the
+    /// relay's epoch.
     Bridged {
         board: BoardId,
         epoch: u64,

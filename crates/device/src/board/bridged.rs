@@ -15,8 +15,13 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::{Document, Store};
 
 impl<D: Document> Board<D> {
+    /// Whether it has been caught up since it was opened.
+    pub fn is_followed(&self) -> bool {
+        self.is_caught_up || self.was_caught_up
+    }
+
     pub fn handle_bridged<S: Store>(&mut self, core: &mut Core<S>, runs: &[Run]) {
-        if !(self.is_caught_up || self.is_resumed) {
+        if !self.is_followed() {
             return;
         }
         let mut records: Vec<&[u8]> = runs.iter().flat_map(|run| run.records.iter()).collect();

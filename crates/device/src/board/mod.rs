@@ -82,6 +82,8 @@ pub(crate) struct Board<D> {
     tally: light::Tally,
     presence: Option<Box<Presence>>,
     is_caught_up: bool,
+    /// Before its latest sync began.
+    was_caught_up: bool,
     /// The last sync has ended: witnesses confirmed it, and no record was about to be merged or shed.
     is_synced: bool,
     /// It has had one more look since the witnesses of that sync agreed.
@@ -283,7 +285,10 @@ impl<D: Document> Board<D> {
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        if self.takes_pages { self.witnesses.opening(core, &mut self.feed) } else { None }
+        let opening = self.takes_pages.then(|| self.witnesses.opening(core, &mut self.feed))??;
+        let (link, now) = (&core.context.link, core.context.now());
+        let was_live = self.is_followed() && (link.has_just_swapped(now) || link.was_in_use(now));
+        Some(Opening { was_live, ..opening })
     }
 
     pub fn await_page<S: Store>(&mut self, context: &mut Context<S>) {
@@ -308,6 +313,7 @@ impl<D: Document> Board<D> {
         self.feed.forget_heads();
         self.witnesses.resync_at_same_relay();
         self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
+        self.was_caught_up |= self.is_caught_up;
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
 
@@ -636,6 +642,7 @@ impl<D: Document> Board<D> {
             tally: light::Tally::default(),
             presence: None,
             is_caught_up: false,
+            was_caught_up: false,
             is_synced: false,
             has_judged_doubts: false,
             lag: Lag::None,

@@ -475,6 +475,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let core = &mut self.core;
         if let Some(board) = self.boards.get_mut(&id).filter(|_| core.epoch(id.group) >= Some(epoch)) {
             board.handle_bridged(core, runs);
+            if core.context.link.is_session(connection) && core.epoch(id.group) == Some(epoch) {
+                self.subscriptions.note_epoch(Topic::of_group(id.group));
+            }
             core.context.link.handle_bridged(connection, core.context.clock.now);
             core.context.agenda.touch(Topic::Board(id));
         }

@@ -45,6 +45,13 @@ impl Subscriptions {
         self.by_topic.get(&topic).is_some_and(|subscription| subscription.knows_epoch)
     }
 
+    /// The relay has named it ahead of its answer, which waits.
+    pub fn note_epoch(&mut self, topic: Topic) {
+        let waiting =
+            self.by_topic.get_mut(&topic).filter(|it| it.request.as_ref().is_some_and(Exchange::is_asked));
+        waiting.into_iter().for_each(|subscription| subscription.knows_epoch = true);
+    }
+
     pub fn is_watched(&self, topic: Topic) -> bool {
         self.by_topic.get(&topic).is_some_and(|subscription| subscription.is_watched)
     }

@@ -137,7 +137,15 @@ impl Witnesses {
         context.holdings.ask(feed.topic, question, relays, is_routine, context.clock.now);
         let (cursor, max_bytes) =
             (feed.cursor.heads(), if feed.open() { context.config.page_bytes } else { 0 });
-        Some(Opening { epoch: epoch.flatten(), cursor, max_bytes, nonce: question.nonce, relays, is_routine })
+        Some(Opening {
+            epoch: epoch.flatten(),
+            cursor,
+            max_bytes,
+            nonce: question.nonce,
+            relays,
+            is_routine,
+            was_live: false,
+        })
     }
 
     /// Makes sure that a round starts by then, and that its answers are not held back.

@@ -105,7 +105,7 @@ pub struct Owner<S> {
     witnesses: Unsigned,
     prompted: Prompted,
     last_sent: serving::last_sent::Expiry,
-    vitals: Vitals,
+    pub vitals: Vitals,
     pub moves: Moves,
     backpressure: Backpressure,
     reserve: Reserve,
@@ -310,7 +310,7 @@ impl<S: Store> Owner<S> {
             | PeerMessage::ReadyToInherit { .. }
             | PeerMessage::Unlinked { .. }
             | PeerMessage::Watch
-            | PeerMessage::Pulse
+            | PeerMessage::Pulse { .. }
             | PeerMessage::WatchFor(_)
             | PeerMessage::Lapse { .. }
             | PeerMessage::AskDate { .. }

@@ -126,5 +126,6 @@ pub const PROMPT_EVERY: Duration = Duration::from_millis(100);
 pub const BRIDGED_BACK: Duration = Duration::from_millis(400);
 /// After a bridged viewer has subscribed: it has had its first page, and is no longer bridged.
 pub const BRIDGED_AFTER_SUBSCRIBING: Duration = Duration::from_millis(400);
-/// A gateway has not ended a bridge: it ends here.
-pub const BRIDGE_LAPSES: Duration = Duration::from_secs(5);
+/// A gateway has not ended a bridge, or a subscription still waits: the viewer is no longer bridged. Its device repeats
+/// the subscription by then.
+pub const BRIDGE_LAPSES: Duration = Duration::from_secs(16);

@@ -247,6 +247,7 @@ impl Attacker {
                         nonce,
                         relays,
                         is_routine: false,
+                        was_live: nonce % 2 == 0,
                     })
                 }),
             },

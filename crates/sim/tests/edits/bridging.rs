@@ -1,6 +1,6 @@
 //! A standby bridges the stalls of a device's relay, and nobody moves.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::{Features, GroupId};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{Features, GroupId, Topic};
 
 use crate::alarms::{count_moves, pair, pair_in_many_groups, time_to_see};
 use crate::cells::{gateway_of, owner};
@@ -144,6 +145,64 @@ fn a_stall_of_the_owner_behind_another_gateway_is_bridged() {
     assert!(time_to_see(&mut world, bob, ann, group) < ms(250));
     assert!(time_to_see(&mut world, ann, bob, group) < ms(100));
     world.resume(own);
+    world.settle();
+}
+
+#[test]
+fn a_node_that_says_it_is_late_is_bridged_for_as_long_as_it_does() {
+    let (mut world, [ann, bob, cy], group) = trio(Setup::new(10));
+    world.tamper(|packet| match &mut packet.message {
+        _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
+        Message::Peer(PeerMessage::Pulse { is_late }) => {
+            *is_late = true;
+            Fate::Deliver
+        }
+        Message::ToDevice(ToDevice::Run { .. }) => Fate::Delay(ms(400)),
+        _ => Fate::Deliver,
+    });
+    world.run_for(ms(200));
+    for (author, viewer) in [(bob, ann), (ann, cy)].repeat(30) {
+        assert!(time_to_see(&mut world, author, viewer, group) < ms(150));
+        world.run_for(ms(100));
+    }
+    world.stop_tampering();
+    world.run_for(ms(1500));
+    let bridged = count_bridged(&mut world, ann);
+    time_to_see(&mut world, bob, ann, group);
+    assert_eq!((bridged.get(), relay_of(&world, ann)), (0, Some(relay(0))));
+    world.settle();
+}
+
+/// Both have been quiet for so long that they must hear the group's epoch before they seal anything.
+#[test]
+fn a_team_goes_on_editing_while_its_subscriptions_wait_behind_a_crowd() {
+    let mut setup = Setup::new(11);
+    setup.limits.read_bytes_per_turn = 500;
+    let mut world = World::with(setup);
+    let devices: [Dev; 100] = world.add_users();
+    let locals = Vec::from_iter(devices.into_iter().step_by(5));
+    let teams = Vec::from_iter(locals.chunks(2).map(|it| (it[0], it[1], world.group_of(it[0], &it[1..]))));
+    world.run_for(Duration::from_secs(70));
+    let answered = Rc::new(RefCell::new(Vec::new()));
+    let (seen, early) = (answered.clone(), answered.clone());
+    world.watch(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), .. }) = packet.message {
+            seen.borrow_mut().push(packet.to);
+        }
+    });
+    let told_early = world.meter(move |packet| {
+        let is_bridged =
+            matches!(&packet.message, Message::ToDevice(ToDevice::Bridged { runs, .. }) if runs.is_empty());
+        (is_bridged && !early.borrow().contains(&packet.to)).into()
+    });
+    world.starve(relay(1), 0.005);
+    world.kill(relay(0));
+    teams.iter().for_each(|(author, _, group)| _ = world.set(*author, *group, "key", "1"));
+    let have_all =
+        |world: &mut World| teams.iter().all(|(_, it, group)| world.board(*it, *group).contains_key("key"));
+    assert!(world.run_within(Duration::from_secs(3), have_all));
+    assert!(told_early.get() >= 5, "only {} heard the epoch ahead of their heads", told_early.get());
+    world.end_faults();
     world.settle();
 }
 

@@ -1,4 +1,4 @@
-//! Sending boards' latest records to the standbys of a node that is late.
+//! Sending boards' latest records to the standbys of a node that is late, and to readers whose subscriptions wait.
 //!
 //! They have no seats. The owner only notes where its latest records lie, and asks before each delivery whether the
 //! viewer may read. So a calm day costs nothing more, and a removal has nobody to evict.
@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::bridge::Viewer;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::link::Down;
+use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::{BoardId, DeviceId, Map, NodeId, Time, Topic, UserId};
 
@@ -33,7 +33,8 @@ pub struct Bridges {
     unsent: usize,
     viewers: Map<BoardId, SmallVec<[Bridged; 1]>>,
     count: usize,
-    has_new_viewers: bool,
+    /// Those with new viewers, and whether one of them is owed the epoch even if there are no records.
+    new: Vec<(BoardId, bool)>,
 }
 
 /// Of a run that has been appended.
@@ -46,7 +47,8 @@ struct Start {
 
 struct Bridged {
     link: LinkNumber,
-    late: NodeId,
+    /// `None` for a session whose subscription waits.
+    late: Option<NodeId>,
     session: u64,
     device: DeviceId,
     user: UserId,
@@ -68,17 +70,25 @@ impl Bridges {
         self.unsent += 1;
     }
 
-    pub fn add(&mut self, link: LinkNumber, late: NodeId, viewers: Vec<Viewer>, now: Time) {
-        for Viewer { session, device, user, board } in viewers.into_iter().take(MAX_VIEWERS - self.count) {
-            let viewer =
-                Bridged { link, late, session, device, user, until: now + BRIDGE_LAPSES, is_new: true };
-            self.viewers.entry(board).or_default().push(viewer);
-            (self.count, self.has_new_viewers) = (self.count + 1, true);
+    pub fn add(&mut self, link: LinkNumber, late: Option<NodeId>, viewer: Viewer, now: Time) {
+        let Viewer { session, device, user, board } = viewer;
+        if self.count == MAX_VIEWERS {
+            return;
+        }
+        let viewers = self.viewers.entry(board).or_default();
+        let until = now + BRIDGE_LAPSES;
+        match viewers.iter_mut().find(|it| (it.link, it.late, it.session) == (link, late, session)) {
+            Some(known) => known.until = until,
+            None => {
+                viewers.push(Bridged { link, late, session, device, user, until, is_new: true });
+                self.count += 1;
+                self.new.push((board, late.is_none()));
+            }
         }
     }
 
     pub fn end(&mut self, link: LinkNumber, late: NodeId) {
-        self.retain(|viewer| (viewer.link, viewer.late) != (link, late));
+        self.retain(|viewer| (viewer.link, viewer.late) != (link, Some(late)));
     }
 
     pub fn note_subscribed(&mut self, topic: &Topic, device: DeviceId, now: Time) {
@@ -121,26 +131,54 @@ impl<S: Store> Owner<S> {
     /// Call it once the turn's records have been appended.
     pub fn serve_bridges(&mut self) {
         let (unsent, now) = (std::mem::take(&mut self.bridges.unsent), self.shared.cx.now());
+        let new = std::mem::take(&mut self.bridges.new);
         if self.bridges.viewers.is_empty() {
             return;
         }
         for (board, starts) in self.bridges.starts_of_last(unsent, now) {
             self.bridge(board, &starts, false);
         }
-        if std::mem::take(&mut self.bridges.has_new_viewers) {
-            for (board, starts) in self.bridges.starts_of_last(usize::MAX, now) {
+        if new.is_empty() {
+            return;
+        }
+        let mut recent = self.bridges.starts_of_last(usize::MAX, now);
+        for (board, is_owed_epoch) in new {
+            if let Some(starts) = recent.remove(&board).or(is_owed_epoch.then(Starts::new)) {
                 self.bridge(board, &starts, true);
             }
-            self.bridges.viewers.values_mut().flatten().for_each(|viewer| viewer.is_new = false);
+            self.bridges.viewers.get_mut(&board).into_iter().flatten().for_each(|it| it.is_new = false);
+        }
+    }
+
+    /// Call it after the subscription has been admitted.
+    pub(super) fn bridge_if_waiting(&mut self, Caller { session, device, user }: Caller, board: BoardId) {
+        if self.waiting.holds(session) {
+            let viewer = Viewer { session, device, user, board };
+            self.bridges.add(LinkNumber::of(session), None, viewer, self.shared.cx.now());
         }
     }
 
     fn bridge(&mut self, board: BoardId, starts: &Starts, is_for_new: bool) {
         let topic = Topic::Board(board);
-        let due = self.bridges.viewers[&board].iter().filter(|viewer| viewer.is_new == is_for_new);
+        let due = self
+            .bridges
+            .viewers
+            .get(&board)
+            .into_iter()
+            .flatten()
+            .filter(|viewer| viewer.is_new == is_for_new);
         let mut due: SmallVec<[_; 8]> = due
-            .map(|it| (it.link, it.session, Caller { session: 0, device: it.device, user: it.user }))
+            .map(|it| {
+                (
+                    it.late.map(|_| it.link),
+                    it.session,
+                    Caller { session: 0, device: it.device, user: it.user },
+                )
+            })
             .collect();
+        if due.is_empty() {
+            return;
+        }
         let cursor = starts.iter().map(|&(log, position)| (log, Head { position, ..Head::START })).collect();
         due.retain(|(.., caller)| self.may_be_bridged(*caller, board, &cursor));
         let Some(epoch) = self.shared.group(board.group).epoch().filter(|_| !due.is_empty()) else { return };
@@ -158,8 +196,13 @@ impl<S: Store> Owner<S> {
         self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES + message.len() * due.len());
         due.sort_unstable_by_key(|(link, session, _)| (*link, *session));
         for on_link in due.chunk_by(|one, next| one.0 == next.0) {
-            let sessions = on_link.iter().map(|(_, session, _)| *session).collect();
-            links.send(on_link[0].0, Down::Bridged { sessions, message: message.clone() });
+            let sessions = on_link.iter().map(|(_, session, _)| *session);
+            match on_link[0].0 {
+                Some(link) => {
+                    links.send(link, Down::Bridged { sessions: sessions.collect(), message: message.clone() })
+                }
+                None => sessions.for_each(|it| links.reply_encoded(it, Pace::Soon, message.clone())),
+            }
         }
     }
 

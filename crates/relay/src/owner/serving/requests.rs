@@ -61,12 +61,24 @@ impl<S: Store> Owner<S> {
                 }
             }
             Up::Rest => self.shared.audiences.links.rest(link),
-            Up::Bridge { late, viewers } => self.bridges.add(link, late, viewers, self.shared.cx.now()),
+            Up::Bridge { late, viewers } => viewers
+                .into_iter()
+                .for_each(|it| self.bridges.add(link, Some(late), it, self.shared.cx.now())),
             Up::Unbridge { late } => self.bridges.end(link, late),
             Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
-                self.admit(Caller { session: link.session(session), device, user }, request)
+                let caller = Caller { session: link.session(session), device, user };
+                let followed = match &request {
+                    Request::Subscribe { topic: Topic::Board(board), opening: Some(it), .. }
+                        if it.was_live =>
+                    {
+                        Some(*board)
+                    }
+                    _ => None,
+                };
+                self.admit(caller, request);
+                followed.into_iter().for_each(|board| self.bridge_if_waiting(caller, board));
             }
         }
     }

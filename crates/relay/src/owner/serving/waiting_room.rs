@@ -54,6 +54,10 @@ impl WaitingRoom {
         self.lines.iter().any(|line| !line.is_empty()).then_some(now)
     }
 
+    pub fn holds(&self, session: u64) -> bool {
+        self.queues.contains_key(&session)
+    }
+
     pub fn remove(&mut self, session: u64) -> VecDeque<(Request, usize)> {
         let requests = self.queues.remove(&session).map(|queue| queue.requests).unwrap_or_default();
         self.bytes -= requests.iter().map(|(_, bytes)| bytes).sum::<usize>();
