@@ -109,6 +109,7 @@ fn a_node_that_is_only_a_gateway_says_when_its_own_trunks_are_full_and_no_longer
 /// A typist in a small group soon moves to its owner's node, and overtakes what it has sent through the other.
 #[test]
 fn a_copy_from_the_last_session_that_arrives_late_takes_no_receipts_from_the_new_one() {
+    let mut seeds_with_delays = 0;
     for seed in 0..20 {
         let mut world = World::with(Setup { owners: [4, 1, 1, 1, 1], ..Setup::new(seed) });
         let ([ann, _], group) = team(&mut world);
@@ -116,6 +117,10 @@ fn a_copy_from_the_last_session_that_arrives_late_takes_no_receipts_from_the_new
             Message::Peer(PeerMessage::Up(_)) => Fate::Delay(ms(60)),
             _ => Fate::Deliver,
         });
+        // One in sixteen has her board and her mail at her first gateway.
+        world.allow_idle_tamper();
+        let delayed =
+            world.meter_or_none(|packet| matches!(packet.message, Message::Peer(PeerMessage::Up(_))).into());
         let mut edits = Vec::new();
         for _ in 0..500 {
             edits.push(world.set(ann, group, "typing", "1"));
@@ -125,7 +130,9 @@ fn a_copy_from_the_last_session_that_arrives_late_takes_no_receipts_from_the_new
                 "a stall in seed {seed}"
             );
         }
+        seeds_with_delays += usize::from(delayed.get() > 0);
     }
+    assert!(seeds_with_delays >= 15, "only {seeds_with_delays} seeds had a delay");
 }
 
 fn type_for(world: &mut World, typists: &[Dev], group: GroupId, gap_ms: u64, seconds: u64) -> Vec<EditId> {
