@@ -11,7 +11,28 @@ Rented hosts stall a node for 100 to 500 ms, many times a minute. After 165 ms i
 
 `workloads/stalls.toml` stalls each node eight times a minute, then silences one relay and kills another.
 
-FIGURES
+These are single runs of seed 1 at `--scale 0.3`, one after the other on one busy machine, with a calm phase of 10 s. They are of the first version, without the section on slow nodes below.
+Waits are the seen p99 in ms, for small and medium teams.
+
+| | d584563d | Bridging |
+|---|---|---|
+| Calm | 103, 71 | 96, 54 |
+| **20 stalls in 30 s** | **412, 377** | **176, 164** |
+| The 4 s after a relay falls silent | 557, 477 | 129, 127 |
+| The 4 s after a kill | 159, 249 | 160, 135 |
+| Moves during the stalls | 28,056 | 400, as when calm |
+| Dials | 6,361 | 989 |
+| Subscriptions answered | 97,537 | 5,743 |
+| Witnesses | 179,198 | 35,139 |
+| Bridged messages | | 18,679 |
+| µs an edit during the stalls, and when calm | 898, 711 | 600, 634 |
+| Devices away at their end | 2,151 | 30 |
+
+The second build has other changes too, which lower its calm cost. The silence follows the stalls, so the first build meets it with standbys that it distrusts.
+**The large team is left out, and was worse with bridging:** 1,245 against 406 in the stalls, and 2,032 against 47 when calm, with nothing bridged. Its worker ran 2 s late, and its readers have the lowest priority on a machine with a load of 200.
+For the same reason, presumably, the runs had six and one violations, all late and none lost. That was not repeated on a quiet machine.
+
+At an eighth of the peak on many machines, small teams then had 299 after a kill and 272 after a silence, over 10 and 20 s.
 
 ## The limit
 
@@ -38,14 +59,23 @@ A viewer of another region's edit waits 2 *d* + 83. In the simulator, no key of 
 ## What a calm day pays
 
 By count, not by measurement: a node appends 80 bytes to a ring for each run, which holds about 5,000. A standby has about 70 bytes more, and `StandBy` 33 more for each board.
-CALM
+No message was bridged in the calm phase above. Unasked copies were not counted on real links.
 
 ## What I got wrong
 
 - **I deleted `Warned` with the undoing.** A relay that was cut off just after a pause allowed its peers 5 s of silence, and answered pings meanwhile. Its editors' saves then stalled for 3.2 s. A warned gateway now says at once that it hears nobody.
 - I expected the standby's receipts to bridge every save. An edit that builds on another's recent one still waits for witnesses, which only the session asks. It is shown, but saved only when the stall ends.
 - The standby's third receipt settled an edit before the session had sent it back by its digest, which would have cost a subscription. The device takes only two from a standby. I found that by reading.
-- A closed socket moves devices 70 ms before their node is missed, so at first a kill bridged nobody. The gateway now remembers them for half a second.
+
+## Slow nodes and crowds
+
+That run also had two nodes at 40% of their processors, and a p99 of **11.6 s**. Their pulses came, so little was bridged. Their gateways restarted 101,000 sessions, whose subscriptions then waited, and a board that had been restarted ignored bridged records.
+After the kill, 44% of the slowest edits had not left their devices. I infer that those had been quiet, and so waited for the subscription's answer to name the epoch. Four changes followed, none of which has a figure on real machines:
+
+- A pulse says that its sender is late, if it has gaps or twice the strain of two peers, and then until its requests stop waiting. It is bridged for that long. Where all are short of time, none says so.
+- A node that is missed twice within a second stays late for a second. In the simulator a slow node's bridge had begun and ended with each of its long turns.
+- An owner bridges a subscription that waits, and names the epoch at once. That replaces a list of standbys that had just moved, which the gateway kept because a closed socket moves devices 70 ms before their node is missed.
+- A board takes bridged records once it has been caught up at any time.
 
 ## Coming home
 
@@ -56,6 +86,5 @@ In the simulator it is home within 4 s of each of eight fits, with no handshake.
 
 - A copy and its original are both stored, unless the standby has the original first. Readers drop one. A node that has just stalled could look for repeats.
 - Cursors are not bridged.
-- A node that is slow but sends its pulses is not bridged. It [steps back](stepping-back-by-the-wait.md) itself.
 - A device has no standby for up to half a minute after it starts.
 - A switch of boards still costs two handshakes. Staying put [was rejected](closing-the-cells.md#staying-put-for-a-short-visit) because an owner behind another gateway was left late. Such an owner is now bridged, so that is worth trying again.
