@@ -39,6 +39,7 @@ pub struct Processor {
     /// What the turn that is under way will send, and the steps that came due meanwhile.
     turn: Option<(Vec<Output>, Vec<Step>)>,
     last_turn: Duration,
+    feigned_lag: Duration,
     /// When the first of those steps came.
     waiting_since: Option<Time>,
     /// Peers' frames, with when each came.
@@ -68,7 +69,10 @@ impl Processor {
                 false => core.put_off_peer_frame(from, lane, &frame),
             }
         }
-        core.set_lag(Lag { oldest, last_turn: std::mem::take(&mut self.last_turn) });
+        core.set_lag(Lag {
+            oldest: oldest + self.feigned_lag,
+            last_turn: std::mem::take(&mut self.last_turn),
+        });
     }
 }
 
@@ -82,6 +86,13 @@ impl World {
     /// Leaves each of the nodes this share of a processor, also after a restart.
     pub fn starve(&mut self, place: impl Into<Place>, share: f64) {
         self.set_share(place.into(), Some(share));
+    }
+
+    /// Tells the node that all it reads has waited so much longer. Nothing is delayed, so a script can set its strain.
+    pub fn feign_lag(&mut self, place: impl Into<Place>, lag: Duration) {
+        self.nodes_of(place.into())
+            .into_iter()
+            .for_each(|node| self.machine(node).processor.feigned_lag = lag);
     }
 
     pub fn stop_starving(&mut self, place: impl Into<Place>) {

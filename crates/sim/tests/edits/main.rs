@@ -84,6 +84,7 @@ mod slow_stores;
 mod snapshots;
 mod space;
 mod spaces;
+mod spared_nodes;
 mod spreading;
 mod stale_relays;
 mod stalls;
