@@ -7,7 +7,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::{BoardId, Map, Time};
 
 use super::sessions::Sessions;
-use super::timers::{CURSOR_GAP, LAZY_WAIT, LONGEST_AWAY, SHORTEST_AWAY, WORKING_WITHIN};
+use super::timers::{CURSOR_GAP, LAZY_WAIT, WORKING_WITHIN};
 use crate::SessionId;
 use crate::context::Context;
 
@@ -16,7 +16,6 @@ pub struct Shedding {
     /// Those that have been asked, with when each may be asked again.
     hushed: Map<SessionId, Time>,
     sent_away: Map<SessionId, Time>,
-    slow_since: Option<Time>,
 }
 
 impl Shedding {
@@ -38,10 +37,10 @@ impl Shedding {
         for asked in [&mut self.hushed, &mut self.sent_away] {
             asked.retain(|_, until| now < *until);
         }
-        self.slow_since = (share > 0.0).then(|| self.slow_since.unwrap_or(now));
-        let Some(since) = self.slow_since else { return };
-        // A short fit then costs a short detour.
-        let least = (now - since).clamp(SHORTEST_AWAY, LONGEST_AWAY);
+        if share == 0.0 {
+            return;
+        }
+        let least = cx.ladder.away_for(now);
         // By the golden ratio, which spreads any run of numbers evenly.
         let place = |id: SessionId| id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32;
         let working = sessions.matching(|session| {

@@ -22,9 +22,6 @@ pub const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
 pub const NEWS_EVERY: Duration = Duration::from_secs(5);
 /// A quiet session costs a slow node less than its move would cost another, and is not sent away.
 pub const WORKING_WITHIN: Duration = Duration::from_secs(2);
-/// A device that has been sent away may come back: after once to twice as long as the node has been slow, within these.
-pub const SHORTEST_AWAY: Duration = Duration::from_secs(2);
-pub const LONGEST_AWAY: Duration = Duration::from_secs(30);
 /// Times the ladder's stretch: a device may send its next cursor. Two of those then share a tick.
 pub const CURSOR_GAP: Duration = Duration::from_millis(40);
 /// A device's requests are this far ahead of their rate: they are refused. It can subscribe to all its groups at

@@ -23,10 +23,10 @@ impl Jobs {
     pub fn start(threads: usize, bucket: Option<BucketJobs>, mailbox: &Mailbox) -> io::Result<Jobs> {
         Ok(Jobs {
             bucket,
-            greetings: start_pool("greeting", threads, yield_to_live_work, mailbox)?,
-            epochs: start_pool("epoch", threads, || (), mailbox)?,
-            lookups: start_pool("lookup", threads, || (), mailbox)?,
-            large_lookups: start_pool("large lookup", threads, yield_to_live_work, mailbox)?,
+            greetings: start_pool("greeting", threads, mailbox)?,
+            epochs: start_pool("epoch", threads, mailbox)?,
+            lookups: start_pool("lookup", threads, mailbox)?,
+            large_lookups: start_pool("large lookup", threads, mailbox)?,
         })
     }
 
@@ -53,14 +53,14 @@ impl Jobs {
     }
 }
 
-fn start_pool(name: &str, threads: usize, prepare: fn(), mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
+fn start_pool(name: &str, threads: usize, mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
     let (sender, receiver) = mpsc::channel::<Job>();
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..threads {
         let (receiver, mailbox) = (receiver.clone(), mailbox.clone());
         let next = move || receiver.lock().ok()?.recv().ok();
         std::thread::Builder::new().name(name.into()).spawn(move || {
-            prepare();
+            yield_to_live_work();
             let mut tidier = Tidier::new();
             while let Some(job) = next() {
                 // The core would wait for this job for ever. The panic has been logged.

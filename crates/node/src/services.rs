@@ -15,7 +15,7 @@ use crate::devices::proxies::{Networks, Proxies};
 use crate::mailbox::{Input, Mailbox};
 use crate::{Home, admin};
 
-/// When cores are short, a storm of handshakes yields to the edits of devices already connected.
+/// When cores are short, handshakes and jobs yield to the edits of devices already connected.
 #[cfg(target_os = "linux")]
 const HANDSHAKE_NICENESS: i32 = 5;
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tessellate_wire::Time;
 
 use crate::timers::{
-    EASY_WAIT, LATE, PAUSE, RUNG_LASTS, SHORT_WAIT, SLOW_WAIT, STARVED_AFTER, STARVED_FOR, STRAINED_WAIT,
-    WIDEST_SPACING,
+    EASY_WAIT, LATE, LONGEST_AWAY, PAUSE, RELAPSE_WITHIN, RUNG_LASTS, SHORT_WAIT, SHORTEST_AWAY, SLOW_WAIT,
+    STARVED_AFTER, STARVED_FOR, STRAINED_WAIT, WIDEST_SPACING,
 };
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
@@ -59,6 +59,10 @@ pub struct Ladder {
     sent_away: f32,
     /// When it came to its rung, or last had devices left to send away or work that did not wait.
     since: Time,
+    /// When it last began to send devices away, for how long at least, and when it took them back.
+    slow_since: Time,
+    least_away: Duration,
+    took_back_at: Option<Time>,
 }
 
 impl Ladder {
@@ -106,6 +110,11 @@ impl Ladder {
         self.sent_away
     }
 
+    /// For how long. A short fit then costs a short detour.
+    pub fn away_for(&self, now: Time) -> Duration {
+        (now - self.slow_since).clamp(self.least_away, LONGEST_AWAY)
+    }
+
     pub fn was_paused(&self) -> bool {
         self.last_queued > PAUSE
     }
@@ -121,7 +130,8 @@ impl Ladder {
     pub fn note_dropped_batch(&mut self, now: Time) {
         self.wait = self.wait.max(LATE);
         if self.rung < Rung::Starved && self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
-            (self.rung, self.sent_away, self.since) = (Rung::Starved, 1.0, now);
+            self.sent_away = 1.0;
+            self.step_to(Rung::Starved, now);
         }
     }
 
@@ -155,6 +165,7 @@ impl Ladder {
                 self.sent_away + more.min(self.sent_away + SHARE_PER_TICK)
             }
             Some(others) if self.strain >= others.max(SHORT_WAIT) => self.sent_away,
+            Some(others) if others < SHORT_WAIT && now - self.slow_since < self.least_away => self.sent_away,
             Some(others) if others < SHORT_WAIT && self.height >= SPARED_HEIGHT && live >= EASY_WAIT => {
                 self.sent_away - SHARE_BACK_PER_S * span.as_secs_f32() * EASY_WAIT.div_duration_f32(live)
             }
@@ -168,8 +179,22 @@ impl Ladder {
             0.0 => Rung::Prompt,
             _ => Rung::Thrifty,
         };
-        if std::mem::replace(&mut self.rung, rung) != rung || !is_starved && !is_helpless {
-            self.since = now;
+        if self.rung != rung || !is_starved && !is_helpless {
+            self.step_to(rung, now);
+        }
+    }
+
+    fn step_to(&mut self, rung: Rung, now: Time) {
+        self.since = now;
+        match (std::mem::replace(&mut self.rung, rung) >= Rung::Slow, rung >= Rung::Slow) {
+            (true, false) => self.took_back_at = Some(now),
+            (false, true) => {
+                // Any machine looks well once its devices have left. This one has shown that it was not.
+                let is_relapse = self.took_back_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
+                let span = if is_relapse { 4 * self.least_away } else { SHORTEST_AWAY };
+                (self.slow_since, self.least_away) = (now, span.min(LONGEST_AWAY));
+            }
+            _ => {}
         }
     }
 
@@ -264,6 +289,19 @@ mod tests {
     fn it_takes_them_back_soon_if_its_machine_has_recovered_and_slowly_if_they_were_too_many() {
         let rung = |wait, ticks| after([250; 8].into_iter().chain(vec![wait; ticks]), 0).rung();
         assert_eq!([rung(5, 15), rung(25, 100), rung(25, 200)], [Rung::Spared, Rung::Slow, Rung::Spared]);
+    }
+
+    #[test]
+    fn a_node_that_is_slow_whenever_it_has_devices_takes_them_back_ever_more_rarely() {
+        let (mut ladder, mut returns) = (Ladder::new(Time(0)), 0);
+        for now in (1..600).map(|tick| Time(0) + TICK * tick) {
+            let was_slow = ladder.rung() >= Rung::Slow;
+            let wait = Duration::from_millis(if was_slow { 1 } else { 250 });
+            ladder.note_turn(now, wait, wait);
+            ladder.tick(now, Some(Duration::ZERO));
+            returns += u32::from(was_slow && ladder.rung() < Rung::Slow);
+        }
+        assert_eq!(returns, 5);
     }
 
     #[test]

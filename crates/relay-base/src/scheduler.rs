@@ -18,7 +18,8 @@ const UNQUEUED_WEIGHT: usize = 16;
 const MOST_STRETCH: usize = 4;
 const MOST_SHRINKING: usize = 128;
 /// Readers' grants grow so many times less with that work. Their answers add to it, so they would keep a turn long.
-const READERS_DAMPING: usize = 8;
+/// With much less, a node whose turns are always late would open fewer boards than a calm day asks for.
+const READERS_DAMPING: usize = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {

@@ -24,7 +24,12 @@ pub const RUNG_LASTS: Duration = Duration::from_secs(3);
 pub const SHORT_WAIT: Duration = Duration::from_millis(50);
 /// It keeps waiting this long, so that its slowest edits would gain by the way round: the node sends devices elsewhere.
 pub const SLOW_WAIT: Duration = Duration::from_millis(80);
-/// It still does, this long after the last device was sent away: the node is starved.
+/// A node that has sent devices away may take them back. Each stays away for once to twice as long as it has been slow.
+pub const SHORTEST_AWAY: Duration = Duration::from_secs(2);
+pub const LONGEST_AWAY: Duration = Duration::from_secs(30);
+/// It is slow again this soon after taking them back: it waits four times as long as last time.
+pub const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
+/// Its work still waits, this long after the last device was sent away: the node is starved.
 pub const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// A starved node tries live work again, since its machine may do by now.
 pub const STARVED_FOR: Duration = Duration::from_secs(30);
