@@ -126,12 +126,12 @@ impl Ladder {
         (self.least_queued, self.last_queued) = (self.least_queued.min(queued), queued);
     }
 
-    /// If it was far later than the others already, it has shown that it cannot even keep its copy live.
+    /// If it was far later than the others already, its viewers are better off elsewhere.
     pub fn note_dropped_batch(&mut self, now: Time) {
         self.wait = self.wait.max(LATE);
-        if self.rung < Rung::Starved && self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
+        if self.sent_away < 1.0 && self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
             self.sent_away = 1.0;
-            self.step_to(Rung::Starved, now);
+            self.step_to(Rung::Slow, now);
         }
     }
 
@@ -262,11 +262,11 @@ mod tests {
     #[test]
     fn the_rungs_are_climbed_in_order() {
         let mut rungs =
-            Vec::from_iter((1..60).map(|ticks| after((0..ticks).map(|tick| 10 * tick), 0).rung()));
+            Vec::from_iter((1..70).map(|ticks| after((0..ticks).map(|tick| 10 * tick), 0).rung()));
         rungs.dedup();
         assert_eq!(rungs, [Rung::Prompt, Rung::Thrifty, Rung::Spared, Rung::Slow, Rung::Starved]);
         assert_eq!(
-            [6, 7, 20].map(|ticks| after(vec![400; ticks], 0).rung()),
+            [6, 7, 35].map(|ticks| after(vec![400; ticks], 0).rung()),
             [Rung::Spared, Rung::Slow, Rung::Starved]
         );
     }

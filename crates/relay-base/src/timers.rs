@@ -30,7 +30,7 @@ pub const LONGEST_AWAY: Duration = Duration::from_secs(30);
 /// It is slow again this soon after taking them back: it waits four times as long as last time.
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
 /// Its work still waits, this long after the last device was sent away: the node is starved.
-pub const STARVED_AFTER: Duration = Duration::from_secs(1);
+pub const STARVED_AFTER: Duration = Duration::from_secs(3);
 /// A starved node tries live work again, since its machine may do by now.
 pub const STARVED_FOR: Duration = Duration::from_secs(30);
 /// A starved node takes its next beat, or is sent a batch that needs it. Meanwhile it leaves its machine to others.

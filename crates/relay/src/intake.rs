@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use tessellate_wire::{NodeId, Time};
 
-use crate::timers::LATE;
-
 /// More than honest peers' windows and pulls can put here. The rest is dropped.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -45,11 +43,11 @@ impl Intake {
     }
 
     /// The oldest frame, and whether it is late.
-    pub fn pop(&mut self, now: Time) -> Option<(Waiting, bool)> {
+    pub fn pop(&mut self, now: Time, patience: Duration) -> Option<(Waiting, bool)> {
         let oldest = self.frames.pop_front()?;
         self.bytes -= oldest.frame.len() + size_of::<Waiting>();
         assert_eq!(self.bytes == 0, self.frames.is_empty());
-        if Some(oldest.read_at) > self.late_until && now - oldest.read_at > LATE {
+        if Some(oldest.read_at) > self.late_until && now - oldest.read_at > patience {
             self.late_until = Some(now);
         }
         let is_late = Some(oldest.read_at) <= self.late_until;

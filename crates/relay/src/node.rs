@@ -24,7 +24,7 @@ use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::questions::Questions;
 use crate::scheduler::{Class, MESSAGE_BYTES, Scheduler};
-use crate::timers::{OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
+use crate::timers::{LATE, OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
 use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, SessionId, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
@@ -175,7 +175,7 @@ impl<S: Store> Node<S> {
 
     /// Handles one frame that was put off, and returns whether there was one. Call it before reading more.
     pub fn handle_put_off_frame(&mut self) -> bool {
-        let Some((waiting, _)) = self.put_off.pop(self.owner.shared.cx.now()) else { return false };
+        let Some((waiting, _)) = self.put_off.pop(self.owner.shared.cx.now(), LATE) else { return false };
         self.handle_unqueued(waiting.from, &waiting.frame);
         true
     }
@@ -541,7 +541,10 @@ impl<S: Store> Node<S> {
     fn climb(&mut self, now: Time) {
         let Shared { cx, audiences, .. } = &mut self.owner.shared;
         // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay.
-        let others = cx.peers.strain_of_two().filter(|_| !self.gateway.has_refugees());
+        let is_refuge = self.gateway.has_refugees()
+            && cx.ladder.rung() < Rung::Slow
+            && cx.peers.iter().any(|(_, peer)| !peer.is_up || peer.health.room == 0);
+        let others = cx.peers.strain_of_two().filter(|_| !is_refuge);
         cx.ladder.tick(now, others);
         audiences.cursor_stretch = cx.ladder.cursor_stretch();
         let (rung, strain) = (cx.ladder.rung(), cx.ladder.usual_strain());
@@ -557,8 +560,10 @@ impl<S: Store> Node<S> {
 
     /// Handles the frames that have waited, as far as their shares of the turn go.
     fn take_in(&mut self, now: Time) {
+        // Its viewers would wait for pulls, so a node that has some left is more patient.
+        let patience = if self.owner.shared.cx.ladder.rung() == Rung::Slow { 2 * LATE } else { LATE };
         while self.owner.shared.cx.scheduler.has_credit(Class::Copies)
-            && let Some((waiting, is_late)) = self.live.pop(now)
+            && let Some((waiting, is_late)) = self.live.pop(now, patience)
         {
             // Pulling costs more than batches where many boards are in use, and saves no edit.
             let is_late = is_late && self.owner.shared.cx.peers.can_do_without_this_node();
@@ -576,7 +581,7 @@ impl<S: Store> Node<S> {
             self.owner.handle_peer(from, question);
         }
         while self.owner.shared.cx.scheduler.has_credit(Class::Storing)
-            && let Some((waiting, _)) = self.bulk.pop(now)
+            && let Some((waiting, _)) = self.bulk.pop(now, LATE)
         {
             let cost = self.handle_peer_messages(waiting.from, &waiting.frame, waiting.read_at, false);
             self.owner.shared.cx.scheduler.charge(Class::Storing, cost);

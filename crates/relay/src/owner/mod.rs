@@ -613,7 +613,7 @@ impl<S: Store> Owner<S> {
         let is_busy = |relay: &RelayId| *relay == cx.id.relay || cx.peers.is_partly_busy(*relay);
         let busy = RelayId::ALL.into_iter().filter(|_| cx.health.is_congested).filter(is_busy);
         self.shared.audiences.links.set_congested(busy.collect());
-        self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
+        self.shared.audiences.links.set_lag(cx, self.vitals.lag(&cx.ladder));
         self.shared.audiences.links.set_filling(self.moves.filling(&self.shared.cx));
     }
 

@@ -3,6 +3,7 @@
 use tessellate_wire::Time;
 use tessellate_wire::peer::Health;
 
+use super::serving::downlinks::Lag;
 use super::timers::{LEVEL_WITHIN, LONGEST_REPAIR, SHORT_RETURN};
 use crate::Boot;
 use crate::ladder::{Ladder, Rung};
@@ -75,8 +76,14 @@ impl Vitals {
 
     /// Whether gateways would do better at another relay's owner. The change restarts their sessions, so having been
     /// out of touch is not reason enough. Being so now is, since another node's gateway cannot see that.
-    pub fn lags(&self) -> bool {
-        self.has_gaps || self.is_cut_off || self.is_outdone
+    pub fn lag(&self, ladder: &Ladder) -> Lag {
+        match self.is_outdone {
+            _ if self.has_gaps => Lag::Gaps,
+            _ if self.is_cut_off => Lag::OutOfStep,
+            true if self.do_batches_wait && ladder.rung() < Rung::Spared => Lag::OutOfStep,
+            true => Lag::Late,
+            false => Lag::None,
+        }
     }
 
     /// It is level only with all that its peers held at this time. A node that lives on pulls is always a little behind.

@@ -8,7 +8,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::{Down, Filling, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Refusal, RelaySet, Time};
+use tessellate_wire::{NodeId, Refusal, RelaySet};
 
 use crate::beats::Haste;
 use crate::context::Context;
@@ -40,6 +40,31 @@ pub fn name_of(session: u64) -> u64 {
     session & ((1 << NAME_BITS) - 1)
 }
 
+/// Why a gateway might do better at another relay's owner. The change restarts every session that has a closed board here.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub enum Lag {
+    #[default]
+    None,
+    /// It is only short of time. A gateway with shards of its own has hardly any open board here, and stays.
+    Late,
+    /// The gateway in this process would be no better off with a stand-in.
+    OutOfStep,
+    Gaps,
+}
+
+impl Lag {
+    fn counts_for(self, cx: &Context, gateway: NodeId) -> bool {
+        match self {
+            Lag::None => false,
+            Lag::Late => {
+                gateway != cx.id && cx.federation.node(gateway).is_none_or(|it| it.shards.is_empty())
+            }
+            Lag::OutOfStep => gateway != cx.id,
+            Lag::Gaps => true,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Downlinks {
     /// For the gateway in this process.
@@ -52,8 +77,7 @@ pub struct Downlinks {
     links: BTreeMap<LinkNumber, (NodeId, LinkEnd<Down>)>,
     numbers: BTreeMap<NodeId, LinkNumber>,
     last_number: u32,
-    is_lagging: bool,
-    has_gaps: bool,
+    lag: Lag,
     is_braking: bool,
     filling: Filling,
     /// See [`Down::Congested`].
@@ -64,15 +88,16 @@ pub struct Downlinks {
 }
 
 impl Downlinks {
-    /// The gateway in this process hears only of gaps. It would be as short of time with a stand-in, and have all
-    /// its sessions to restart.
-    pub fn set_lagging(&mut self, is_lagging: bool, has_gaps: bool) {
-        if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
-            self.links.values_mut().for_each(|(_, end)| end.push(Down::Lagging(is_lagging), 0));
+    pub fn set_lag(&mut self, cx: &Context, lag: Lag) {
+        let earlier = std::mem::replace(&mut self.lag, lag);
+        let news = |gateway| {
+            let lags = lag.counts_for(cx, gateway);
+            (lags != earlier.counts_for(cx, gateway)).then_some(Down::Lagging(lags))
+        };
+        for (gateway, end) in self.links.values_mut() {
+            news(*gateway).into_iter().for_each(|news| end.push(news, 0));
         }
-        if std::mem::replace(&mut self.has_gaps, has_gaps) != has_gaps {
-            self.local.push(Down::Lagging(has_gaps));
-        }
+        self.local.extend(news(cx.id));
     }
 
     pub fn set_congested(&mut self, busy: RelaySet) {
@@ -106,7 +131,7 @@ impl Downlinks {
     /// The link that the frame continues. `None` if a frame was lost, which the gateway is then told.
     pub fn accept(&mut self, cx: &mut Context, from: NodeId, frame: &LinkFrame<Up>) -> Option<LinkNumber> {
         let current = self.numbers.get(&from).copied().filter(|number| self.links[number].1.id == frame.link);
-        let number = current.or_else(|| (frame.sequence == 0).then(|| self.open(from, frame.link, cx.now())));
+        let number = current.or_else(|| (frame.sequence == 0).then(|| self.open(cx, from, frame.link)));
         if let Some((number, (_, end))) =
             number.and_then(|number| Some((number, self.links.get_mut(&number)?)))
         {
@@ -202,7 +227,7 @@ impl Downlinks {
         }
     }
 
-    fn open(&mut self, gateway: NodeId, id: u64, now: Time) -> LinkNumber {
+    fn open(&mut self, cx: &Context, gateway: NodeId, id: u64) -> LinkNumber {
         self.end(gateway);
         let number = loop {
             self.last_number = self.last_number % ((1 << (64 - NAME_BITS)) - 1) + 1;
@@ -210,9 +235,9 @@ impl Downlinks {
                 break LinkNumber(self.last_number);
             }
         };
-        self.links.insert(number, (gateway, LinkEnd::new(id, now)));
+        self.links.insert(number, (gateway, LinkEnd::new(id, cx.now())));
         self.numbers.insert(gateway, number);
-        self.send(number, Down::Lagging(self.is_lagging));
+        self.send(number, Down::Lagging(self.lag.counts_for(cx, gateway)));
         self.send(number, Down::Brake(self.is_braking));
         self.send(number, Down::Filling(self.filling.clone()));
         if !self.congested.is_empty() {

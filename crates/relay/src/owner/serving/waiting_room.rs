@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::dormant::Dormant;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_NEWS_GROUPS;
@@ -28,12 +28,16 @@ const MAX_BYTES: usize = 128 << 20;
 const MOST_COMPARED: usize = 64;
 /// A question to each peer, and its answer.
 const ROUND_BYTES: usize = 2 * (RELAYS - 1) * MESSAGE_BYTES;
-/// Sessions that are under way outweigh new ones, so that what has been begun is finished before it times out.
-const LINES: [Class; 2] = [Class::Readers, Class::NewReaders];
+/// Those that open a board go first, since they see no edit meanwhile. Then sessions that are under way outweigh new ones,
+/// so that what has been begun is finished before it times out.
+const LINES: [Class; 3] = [Class::Readers, Class::Readers, Class::NewReaders];
+const VIEWERS: usize = 0;
+const KNOWN: usize = 1;
+const NEW: usize = 2;
 
 #[derive(Default)]
 pub struct WaitingRoom {
-    /// By session. Each is in one line, or awaits one group.
+    /// By session. Each is in a line, or awaits a group.
     queues: Map<u64, Queue>,
     lines: [VecDeque<(Time, u64)>; LINES.len()],
     unbriefed: BTreeMap<GroupId, Vec<u64>>,
@@ -47,6 +51,8 @@ struct Queue {
     since: Time,
     /// With their sizes.
     requests: VecDeque<(Request, usize)>,
+    /// How many of those lead up to the last that is for an open board.
+    urgent: usize,
 }
 
 impl WaitingRoom {
@@ -69,8 +75,9 @@ impl WaitingRoom {
         self.bytes += bytes;
         let queue = self.queues.entry(caller.session).or_insert_with(|| {
             self.untold.push_back((now, caller.session));
-            Queue { caller, since: now, requests: VecDeque::new() }
+            Queue { caller, since: now, requests: VecDeque::new(), urgent: 0 }
         });
+        let is_urgent = is_for_viewer(&request);
         // A device that has waited long asks again. Its place is kept, and the work is done once.
         let last =
             queue.requests.iter_mut().rev().take(MOST_COMPARED).find(|(it, _)| it.topic() == request.topic());
@@ -78,6 +85,9 @@ impl WaitingRoom {
         {
             Some(earlier) => self.bytes -= std::mem::replace(earlier, (request, bytes)).1,
             None => queue.requests.push_back((request, bytes)),
+        }
+        if is_urgent && std::mem::replace(&mut queue.urgent, queue.requests.len()) == 0 {
+            self.lines[VIEWERS].push_back((now, caller.session));
         }
     }
 }
@@ -96,7 +106,11 @@ impl<S: Store> Owner<S> {
             return self.serve(caller, request);
         }
         if is_first() {
-            let line = usize::from(!self.shared.audiences.is_known(session));
+            let line = match self.shared.audiences.is_known(session) {
+                _ if is_for_viewer(&request) => VIEWERS,
+                true => KNOWN,
+                false => NEW,
+            };
             let has_time =
                 self.waiting.lines[line].is_empty() && self.shared.cx.scheduler.has_credit(LINES[line]);
             if has_time {
@@ -104,7 +118,7 @@ impl<S: Store> Owner<S> {
                 self.shared.cx.scheduler.charge(LINES[line], price.max(unbriefed * ROUND_BYTES));
                 return self.serve(caller, request);
             }
-            self.waiting.lines[line].push_back((self.shared.cx.now(), session));
+            self.waiting.lines[line].extend((line != VIEWERS).then_some((self.shared.cx.now(), session)));
         }
         self.waiting.push(caller, request, self.shared.cx.now());
         if self.waiting.bytes > MAX_BYTES {
@@ -122,11 +136,11 @@ impl<S: Store> Owner<S> {
         while let Some(group) = self.shared.epochs.briefing.poll_answered() {
             self.resume_if_briefed(group);
         }
-        for (line, class) in LINES.into_iter().enumerate().rev() {
-            while self.shared.cx.scheduler.has_credit(class)
+        for line in [NEW, VIEWERS, KNOWN] {
+            while self.shared.cx.scheduler.has_credit(LINES[line])
                 && let Some((_, session)) = self.waiting.lines[line].pop_front()
             {
-                self.serve_queue(session, class);
+                self.serve_queue(session, line);
             }
         }
     }
@@ -146,21 +160,25 @@ impl<S: Store> Owner<S> {
     fn resume_if_briefed(&mut self, group: GroupId) {
         if self.waiting.unbriefed.contains_key(&group) && self.check_briefed(group).is_ok() {
             for session in self.waiting.unbriefed.remove(&group).unwrap_or_default() {
-                self.serve_queue(session, Class::Readers);
+                self.serve_queue(session, KNOWN);
             }
         }
     }
 
-    /// As far as the class has credit.
-    fn serve_queue(&mut self, session: u64, class: Class) {
+    /// As far as the line's class has credit.
+    fn serve_queue(&mut self, session: u64, line: usize) {
         if !self.shared.audiences.links.is_open(LinkNumber::of(session)) {
             self.waiting.remove(session);
         }
         let Some(mut queue) = self.waiting.queues.remove(&session) else { return };
         while let Some((request, bytes)) = queue.requests.pop_front() {
-            if price_of(&request) > 0 && !self.shared.cx.scheduler.has_credit(class) {
-                self.waiting.lines[0].push_back((self.shared.cx.now(), session));
-            } else if self.clears(queue.caller, &request, class) {
+            let has_turn =
+                self.shared.cx.scheduler.has_credit(LINES[line]) && (line != VIEWERS || queue.urgent > 0);
+            if price_of(&request) > 0 && !has_turn {
+                let next = if queue.urgent > 0 { VIEWERS } else { KNOWN };
+                self.waiting.lines[next].push_back((self.shared.cx.now(), session));
+            } else if self.clears(queue.caller, &request, LINES[line]) {
+                queue.urgent = queue.urgent.saturating_sub(1);
                 self.waiting.bytes -= bytes;
                 self.serve(queue.caller, request);
                 continue;
@@ -203,6 +221,15 @@ impl<S: Store> Owner<S> {
 pub fn is_edit(request: &Request) -> bool {
     matches!(request, Request::Submit { .. } | Request::Recall { .. } | Request::Notice { .. })
         && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
+}
+
+fn is_for_viewer(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Subscribe { topic: Topic::Board(_), interest: Interest::Live, .. }
+            | Request::AskWitnesses { topic: Topic::Board(_), is_routine: false, .. }
+            | Request::Fetch { topic: Topic::Board(_), .. }
+    )
 }
 
 fn supersedes(request: &Request, earlier: &Request) -> bool {
