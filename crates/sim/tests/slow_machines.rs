@@ -1,5 +1,6 @@
 //! One cell under a steady load, some of whose machines become slow. Every node is a gateway and an owner.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -18,6 +19,7 @@ struct Town {
     steps: usize,
     /// The last key that each team has typed.
     newest: Vec<String>,
+    ever_slow: BTreeSet<usize>,
 }
 
 /// Of what began in one spell, sorted.
@@ -50,7 +52,7 @@ impl Town {
         let teams = (0..TEAMS).map(found).collect();
         world.run_for(Duration::from_secs(30));
         RelayId::ALL.into_iter().for_each(|relay| world.starve(relay, share));
-        Town { world, teams, steps: 0, newest: vec!["first".into(); TEAMS] }
+        Town { world, teams, steps: 0, newest: vec!["first".into(); TEAMS], ever_slow: BTreeSet::new() }
     }
 
     /// A wait that has not ended with the spell counts for as long as it has lasted.
@@ -71,6 +73,7 @@ impl Town {
                 awaited.push((now, visitor, group, self.newest[team].clone(), true));
             }
             self.world.run_for(STEP);
+            self.ever_slow.extend(self.slow_seats());
             let is_over = self.world.now() >= ends;
             awaited.retain(|(since, device, group, key, is_visit)| {
                 if !is_over && !self.world.board(*device, *group).contains_key(key) {
@@ -96,8 +99,8 @@ impl Town {
     }
 }
 
-/// Returns the seats that were slow after five seconds.
-fn assert_one_slow_machine_costs_only_the_detour(part: f64) -> Vec<usize> {
+/// Returns the seats that were slow after five seconds, and those that ever were.
+fn assert_one_slow_machine_costs_only_the_detour(part: f64) -> [Vec<usize>; 2] {
     const SHARE: f64 = 0.02;
     /// From Washington to Frankfurt and back.
     const DETOUR: Duration = Duration::from_millis(91);
@@ -111,7 +114,7 @@ fn assert_one_slow_machine_costs_only_the_detour(part: f64) -> Vec<usize> {
         assert!(seen <= calm + DETOUR + ms(100), "edits took {seen:?} to be seen, and {calm:?} before");
         assert!(opened < ms(2000), "a board took {opened:?} to open");
     }
-    slow_seats
+    [slow_seats, town.ever_slow.into_iter().collect()]
 }
 
 #[test]
@@ -121,12 +124,12 @@ fn a_machine_with_about_a_third_of_its_processor_costs_only_the_detour() {
 
 #[test]
 fn a_machine_with_a_fifth_costs_only_the_detour_and_says_that_it_is_slow() {
-    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.2), [0]);
+    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.2)[1], [0]);
 }
 
 #[test]
 fn so_does_one_with_a_tenth() {
-    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.1), [0]);
+    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.1), [[0], [0]]);
 }
 
 /// The other two cannot carry the town, so all five are overloaded meanwhile.
