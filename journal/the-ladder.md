@@ -62,9 +62,22 @@ These runs have 15 nodes at 13% of a processor, of which two lose half. Each is 
 |---|---|---|---|
 | An eighth | 0.20 s | 2.8 s | 4.0 s |
 | A half, with twice the weight for new sessions and a higher least quantum | 0.26 s | 1.9 s | 2.2 s |
-| RESULT_C |
+| **A half, and devices taken back more rarely** | 0.23 s | 2.8 s | 3.0 s |
 
 With 11%, which is that test's default, neither this build nor the one before carried even the calm phase on that day's machine.
+
+## The first version took 11.6 s at an eighth of the peak
+
+Commit bef1340f played an eighth of the peak on rented machines, and two of its 20 nodes got 40% of their time for 33 s. The seen p99 was 11.6 s, where a whole relay's death cost 0.5 s.
+Their main threads needed 51 and 58% of a core before, and got 33. This chain is inferred from their logs and the counts of messages.
+
+1. A peer's batch waited for 500 ms and was dropped, which made the node starved at once.
+2. Every gateway of its relay then changed owner. Each device there has closed boards at every owner, so that was 48,600 restarts in 3 s.
+3. The node's own restarted sessions counted as a crowd after a failover. That ended its being slow after 3 or 4 s, so the gateways changed back, with 101,000 more restarts.
+4. The subscriptions of open boards stood in one line with all those, at the slow node and at its stand-in.
+
+Now open boards have a line of their own, and a gateway with shards does not leave an owner that is only late. A dropped batch starves a node only once its devices have left. A crowd counts only while a peer is down or slow.
+**None of these four has a figure of its own.**
 
 ## A lookup that never ended
 
@@ -86,6 +99,7 @@ The merged spike left 29 to 44 devices at far relays, where the build before had
 | One figure for everything | Not built. Batches must be spaced by the standing wait, since a host's fits do not get shorter with fewer batches. So the strain and its standing part both remain. |
 | Ask a spared peer to sign whenever receipts are late | In an overload they always are. Only 0.63 of the edits in `collapse.rs`'s burst were prompt, against its limit of 0.7. It is now asked when too few others are up, or after 2 s unsaved. |
 | Send devices away from 60, 70, 80 or 100 ms | With a fifth of a processor they gave 240, 240, 240 and 260 ms. The cause was the handshakes of devices that came back. |
+| Also send devices away after 0.8 to 1.2 s of unbroken lateness | With a fifth of a processor the worse spell's p99 was 260 to 280 ms, against 220 without. It would also move the devices of a node that the lower rungs are about to relieve. |
 | Hold forwards to a spared peer until the next batch | Written and taken out unmeasured, since a busy origin's batches are now 15 ms apart. |
 | No batches at all, and a pull later | It is what a starved node does. Storing copies is only 5% of a node that copes, and pulls cost its peers more. |
 | Measure with small shares of `slow_node` | A node that runs for 2 ms at a time spends much of them on stopping and waking its threads. At a share of 0.12 its main thread got 7%, and one build's p99 ranged from 200 to 930 ms between runs. |

@@ -6,16 +6,28 @@ use tessellate_wire::limits::FEWER_CURSORS_FOR;
 use tessellate_wire::link::Pace;
 use tessellate_wire::{BoardId, Map, Time};
 
+use super::Gateway;
 use super::sessions::Sessions;
 use super::timers::{CURSOR_GAP, LAZY_WAIT, WORKING_WITHIN};
 use crate::SessionId;
 use crate::context::Context;
+
+/// So many make no difference to a node.
+const FEW_SESSIONS: usize = 32;
 
 #[derive(Default)]
 pub struct Shedding {
     /// Those that have been asked, with when each may be asked again.
     hushed: Map<SessionId, Time>,
     sent_away: Map<SessionId, Time>,
+    /// The sessions that were at work at the last tick, if the node was spared then.
+    working: usize,
+}
+
+impl Gateway {
+    pub fn has_devices_to_shed(&self) -> bool {
+        self.shedding.working > FEW_SESSIONS
+    }
 }
 
 impl Shedding {
@@ -37,7 +49,8 @@ impl Shedding {
         for asked in [&mut self.hushed, &mut self.sent_away] {
             asked.retain(|_, until| now < *until);
         }
-        if share == 0.0 {
+        if cx.ladder.rung() < Rung::Spared {
+            self.working = 0;
             return;
         }
         let least = cx.ladder.away_for(now);
@@ -46,7 +59,8 @@ impl Shedding {
         let working = sessions.matching(|session| {
             !session.owners.is_empty() && now - session.written_at.max(session.heard_at) < WORKING_WITHIN
         });
-        for id in working.into_iter().filter(|id| place(*id) <= share) {
+        self.working = working.len();
+        for id in working.into_iter().filter(|id| share > 0.0 && place(*id) <= share) {
             self.sent_away.entry(id).or_insert_with(|| {
                 let span = least + least * (cx.random() % 1000) as u32 / 1000;
                 sessions.send(cx, id, &ToDevice::Elsewhere { for_ms: span.as_millis() as u32 });

@@ -126,12 +126,13 @@ impl Ladder {
         (self.least_queued, self.last_queued) = (self.least_queued.min(queued), queued);
     }
 
-    /// If it was far later than the others already, its viewers are better off elsewhere.
-    pub fn note_dropped_batch(&mut self, now: Time) {
+    /// If it was far later than the others already, its viewers are better off elsewhere. Without any, it has shown that it
+    /// cannot even keep its copy live.
+    pub fn note_dropped_batch(&mut self, now: Time, has_devices: bool) {
         self.wait = self.wait.max(LATE);
-        if self.sent_away < 1.0 && self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
+        if self.rung < Rung::Starved && self.usual[0] >= SHORT_WAIT.max(2 * self.usual[1]) {
             self.sent_away = 1.0;
-            self.step_to(Rung::Slow, now);
+            self.step_to(if has_devices { Rung::Slow } else { Rung::Starved }, now);
         }
     }
 

@@ -226,6 +226,8 @@ impl<S: Store> Node<S> {
 
     /// Gives up on batches for now, as when one has waited too long.
     pub fn fall_behind(&mut self) {
+        let cx = &mut self.owner.shared.cx;
+        cx.ladder.note_dropped_batch(cx.clock.now, self.gateway.has_devices_to_shed());
         self.owner.fall_behind();
     }
 

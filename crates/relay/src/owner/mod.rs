@@ -344,7 +344,6 @@ impl<S: Store> Owner<S> {
     /// A peer's frame has waited so long that its batches are dropped.
     pub fn fall_behind(&mut self) {
         self.shared.cx.counters.late_frames += 1;
-        self.shared.cx.ladder.note_dropped_batch(self.shared.cx.clock.now);
         if self.vitals.fall_behind(self.shared.cx.now()) {
             self.follower.ask_up_to_now();
         }

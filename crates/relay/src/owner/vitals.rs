@@ -165,7 +165,7 @@ mod tests {
     fn a_node_that_fell_behind_pulls_twice_before_it_has_caught_up() {
         let (mut vitals, at) = (Vitals::new(Time(0), Boot::First), |tick| Time(0) + TICK * tick);
         let mut ladder = Ladder::new(Time(0));
-        ladder.note_dropped_batch(at(1));
+        ladder.note_dropped_batch(at(1), false);
         assert!(vitals.fall_behind(at(1)));
         let mut after = |tick, pulled_until| {
             ladder.tick(at(tick), None);
