@@ -225,9 +225,20 @@ impl Draft<'_> {
     }
 
     pub(super) fn evict_expired_invites(&mut self) {
-        let expired = (self.roster.invites())
-            .filter(|(link, invite)| invite.has_expired(self.unix_s) || self.roster.is_used_up(*link));
+        let expired = (self.roster.invites()).filter(|(link, invite)| {
+            invite.has_expired(self.unix_s)
+                || self.roster.is_used_up(*link) && !self.is_join_unfinished(*link)
+        });
         self.unseat(expired.map(|(link, _)| link).collect());
+    }
+
+    /// A guest seats its recovery key in the epoch after its own. If that ended the link, nobody would be told that
+    /// it is used up.
+    fn is_join_unfinished(&self, link: DeviceId) -> bool {
+        let mut guests = self.before.seats().filter(|(_, seat)| seat.invited_by == Some(link));
+        self.rules >= 6
+            && guests
+                .any(|(_, seat)| seat.joined == self.before.epoch() && self.before.owes_key_a_seat(seat.user))
     }
 
     /// Also revokes the links that these devices made or used: a link's secret opens every epoch.

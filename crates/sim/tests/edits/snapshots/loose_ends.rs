@@ -77,7 +77,11 @@ fn leave_a_doubtful_edit(
     let holder = held.clone();
     world.tamper(move |packet| match request_from(packet, eve) {
         Some(Request::Submit { topic: Topic::Board(_), .. }) => {
-            (holder.replace(Some(packet.clone())), Fate::Drop).1
+            // Its standby gets a copy.
+            if packet.to.relay() == Some(relay(4)) {
+                holder.replace(Some(packet.clone()));
+            }
+            Fate::Drop
         }
         _ => Fate::Deliver,
     });
