@@ -116,8 +116,10 @@ impl Link {
                 .as_ref()
                 .is_some_and(|it| standing(*best).is_clear_gain_over(&standing(it.node.relay)))
         };
-        self.better_standby = self.next_best(now).filter(is_gain);
-        self.standby_at = self.standby_at.filter(|_| self.better_standby.is_none());
+        let better = self.next_best(now).filter(is_gain);
+        if std::mem::replace(&mut self.better_standby, better) != better && better.is_some() {
+            self.standby_at = None;
+        }
     }
 
     pub(super) fn drop_standby(&mut self) {

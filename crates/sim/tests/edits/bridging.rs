@@ -100,6 +100,7 @@ fn the_first_edit_of_a_quiet_board_is_shown_and_saved_during_a_stall() {
         world.run_for(ms(after_ms));
         assert!(time_to_see(&mut world, ann, cy, group) < ms(320));
         let is_saved = |world: &mut World| world.device(ann).board_status(group.first_board()).unsaved == 0;
+        // Frankfurt's nearest other peer is 196 ms away and back.
         assert!(world.run_within(ms(300), is_saved));
         assert_eq!(relay_of(&world, ann), Some(relay(0)));
         world.resume(relay(0));
@@ -250,9 +251,11 @@ fn shows_bridged(seed: u64, rewrite: fn(&mut u64, &mut Vec<u8>)) -> bool {
         Fate::Deliver
     });
     world.allow_idle_tamper();
+    let bridged = count_bridged(&mut world, ann);
     world.pause(relay(0));
     world.set(bob, group, "key", "1");
     let is_shown = world.run_within(ms(400), |world| world.board(ann, group).contains_key("key"));
+    assert_eq!(bridged.get(), 1);
     world.resume(relay(0));
     assert!(time_to_see(&mut world, bob, ann, group) < ms(150));
     assert_eq!(relay_of(&world, ann), Some(relay(0)));
