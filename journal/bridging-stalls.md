@@ -70,12 +70,14 @@ No message was bridged in the calm phase above. Unasked copies were not counted 
 ## Slow nodes and crowds
 
 That run also had two nodes at 40% of their processors, and a p99 of **11.6 s**. Their pulses came, so little was bridged. Their gateways restarted 101,000 sessions, whose subscriptions then waited, and a board that had been restarted ignored bridged records.
-After the kill, 44% of the slowest edits had not left their devices. I infer that those had been quiet, and so waited for the subscription's answer to name the epoch. Four changes followed, none of which has a figure on real machines:
+After the kill, 44% of the slowest edits had not left their devices. I infer that those had been quiet, and so waited for the subscription's answer to name the epoch. Three changes followed, none of which has a figure on real machines:
 
 - A pulse says that its sender is late, if it has gaps or twice the strain of two peers, and then until its requests stop waiting. It is bridged for that long. Where all are short of time, none says so.
-- A node that is missed twice within a second stays late for a second. In the simulator a slow node's bridge had begun and ended with each of its long turns.
 - An owner bridges a subscription that waits, and names the epoch at once. That replaces a list of standbys that had just moved, which the gateway kept because a closed socket moves devices 70 ms before their node is missed.
 - A board takes bridged records once it has been caught up at any time.
+
+I also kept a node late for a second if it was missed twice within one, and took that out again. The scripts of slow machines pass without it, and where all five owners had long turns it bridged about half of the deliveries.
+**That script, the burst in `collapse.rs`, is at its edge.** It wants 70% of edits to be prompt. It had 64% with that rule on one commit and passed on the next. It had 60% when only nodes with a quarter of the strain could bridge, so less bridging is not simply better.
 
 ## Coming home
 
@@ -84,6 +86,7 @@ In the simulator it is home within 4 s of each of eight fits, with no handshake.
 
 ## What is left
 
+- Saving through a standby takes the way to its next nearest peer, which for Frankfurt is 196 ms and back. My script first allowed 200 ms for it, which the links alone exceed, and now allows 300.
 - A copy and its original are both stored, unless the standby has the original first. Readers drop one. A node that has just stalled could look for repeats.
 - Cursors are not bridged.
 - A device has no standby for up to half a minute after it starts.

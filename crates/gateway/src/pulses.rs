@@ -11,7 +11,7 @@ use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{BRIDGE_LASTS, LIMPS_FOR, PULSE, WATCH_LASTS};
+use super::timers::{BRIDGE_LASTS, LATE_FOR, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
@@ -49,10 +49,8 @@ struct Watched {
     /// `None` until it sends pulses, since a gap then means nothing.
     missed: Option<u32>,
     lapse: Lapse,
-    /// When the last lapse ended.
-    heard_again_at: Option<Time>,
-    /// Until then it stays late although it is heard. Each further gap puts that off.
-    limps_until: Option<Time>,
+    /// It has said that it is late, and counts as that until then.
+    late_until: Time,
 }
 
 impl Watched {
@@ -132,7 +130,7 @@ impl Pulses {
         let Some(watched) = self.watched.get_mut(&from).filter(|it| it.through.is_none()) else { return };
         watched.missed = Some(0);
         if is_late {
-            watched.limps_until = Some(cx.now() + LIMPS_FOR);
+            watched.late_until = cx.now() + LATE_FOR;
             watched.set_lapse(cx, from, Lapse::Late, &mut self.changes);
         }
     }
@@ -158,9 +156,7 @@ impl Pulses {
         if let Some(watched) = self.watched.get_mut(&from) {
             // After a silence it may have restarted, and forgotten its watchers.
             watched.missed = watched.missed.filter(|_| watched.lapse != Lapse::Silent).map(|_| 0);
-            let is_limping = watched.lapse == Lapse::Late && watched.limps_until > Some(cx.now());
-            if watched.lapse != Lapse::None && !is_limping {
-                (watched.heard_again_at, watched.limps_until) = (Some(cx.now()), None);
+            if watched.lapse == Lapse::Silent || watched.late_until <= cx.now() {
                 watched.set_lapse(cx, from, Lapse::None, &mut self.changes);
             }
         }
@@ -201,11 +197,6 @@ impl Pulses {
                 continue;
             };
             *missed = missed.saturating_add(1);
-            // A node that stalls again at once is short of time, and its work waits between the gaps too.
-            let has_relapsed = watched.heard_again_at.is_some_and(|at| cx.now() - at < LIMPS_FOR);
-            if *missed >= LOOKS_UNTIL_LATE && has_time && (has_relapsed || watched.limps_until.is_some()) {
-                watched.limps_until = Some(cx.now() + LIMPS_FOR);
-            }
             let lapse = match *missed {
                 LOOKS_UNTIL_SILENT.. if can_take_over(cx, node) => Lapse::Silent,
                 LOOKS_UNTIL_LATE.. if has_time => Lapse::Late,

@@ -35,8 +35,8 @@ pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 pub const PULSE: Duration = Duration::from_millis(33);
 /// After such a node last asked: it gets no more pulses.
 pub const WATCH_LASTS: Duration = Duration::from_secs(30);
-/// A node that has said it is late, or has been late twice within this, has shown no more of that: it is no longer late.
-pub const LIMPS_FOR: Duration = Duration::from_secs(1);
+/// After a node last said that it is late: it no longer counts as that.
+pub const LATE_FOR: Duration = Duration::from_secs(1);
 /// After a bridge began: it ends. If its node is still late and not silent, another begins, for those who stand by now.
 pub const BRIDGE_LASTS: Duration = Duration::from_secs(4);
 /// Bridges are this far ahead of their budget: no more begin.
