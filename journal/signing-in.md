@@ -38,7 +38,8 @@ Filling takes about twice the rotations, since half the leaves never rotate: 20 
 
 The last row is mostly a few rotations in the large team, so it is noise. A full run gave 35 and 110.
 
-A sign-in that opens a board took 0.12 to 0.26 s with 10 boards and 0.17 to 0.45 s with 10,000, on local relays in a debug build. The list of 10,000 took 0.6 s more.
+A sign-in takes 1.1 s in the simulator, whose relays are far apart, and took 0.9 to 1.0 s in Chromium and Node.js, with their start.
+In the Rust SDK one that opens a board took 0.12 to 0.26 s with 10 boards and 0.17 to 0.45 s with 10,000, on local relays in a debug build. The list of 10,000 took 0.6 s more.
 
 ## What is left
 

@@ -141,6 +141,9 @@ impl<S: Store> Guess<'_, S> {
             if self.is_cold() && self.shared.logs.get(&topic).is_none() {
                 self.reads.push(Read::Logs(topic));
                 topic.group().into_iter().for_each(|group| self.row(Table::Standing, &group.0));
+                if let Some(board) = topic.board().filter(|board| !board.is_first()) {
+                    self.row(Table::Purged, &board.to_bytes());
+                }
                 match topic {
                     Topic::Blob(..) => self.row(Table::Released, &topic.key()),
                     Topic::Board(board) if !board.is_first() => self.row(Table::Authors, &board.to_bytes()),
