@@ -172,7 +172,7 @@ pub enum Reason {
     Revoked,
     #[error("the revocation is wrongly signed")]
     BadRevocation,
-    /// A used-up link goes with the next epoch, which as a rule seats its last user's recovery key at once.
+    /// A link that is used up soon leaves the roster.
     #[error(
         "the invite link is unknown, has expired or has been revoked, or has been used as often as it may"
     )]
