@@ -88,8 +88,8 @@ fn an_undeleted_group_is_whole() {
         });
         assert_eq!(world.read_range(device, further, file, 0..100_000).unwrap(), [7; 100_000]);
     }
-    assert!(world.device(cat).board_status(group.first_board()).has_work(), "the refused edit is kept");
-    assert!(world.is_saved(offline) || world.device(dan).board_status(group.first_board()).has_work());
+    assert!(world.device(cat).board_status(group.first_board()).refused == 1);
+    assert!(world.is_saved(offline) || world.device(dan).board_status(group.first_board()).refused == 1);
     world.save(bob, group, "after");
     world.settle();
 }
