@@ -16,7 +16,8 @@ const WAITS: &[Column] = &[
     ("Seen", |of| latency(&of["seen_excess_ms"])),
     ("Saved", |of| latency(&of["saved_excess_ms"])),
     ("Catch-up, whole", |of| latency(&of["catch_up_ms"])),
-    ("Change, whole", |of| latency(&of["commit_ms"])),
+    ("Change, less its asker's absence", |of| latency(&of["commit_ms"])),
+    ("Change, whole", |of| latency(&of["commit_gross_ms"])),
     ("Limit for cores", |of| figure(&of["time"]["limit_cores"])),
     ("Cores", |of| figure(&of["relay_cores"])),
 ];
