@@ -766,3 +766,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [Merged fixes failed five tests](merged-fixes-fail-five-tests.md)
 - [A test of a thief's inbox failed once in CI](thiefs-one-fetch-gets-no-answer.md)
 - [The lab again reported saved edits as missing at light guests](lab-light-guest-misses-edits.md)
+
+## Found beside the redesigns of 0.8
+
+- **Open:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
+- **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
