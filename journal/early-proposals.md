@@ -22,7 +22,7 @@ A relay's assent stands in for the proposer's choice of value. Without a further
 | A liar, with three proposers | Exhaustively |
 | A proposer that equivocates, with and without a liar | Exhaustively |
 | A wiped disk | Exhaustively once, in 870 s. The tests sample it. |
-| Two wiped disks | Sampled |
+| Two wiped disks, one that is wiped twice, and an old disk beside a reboot | Sampled |
 
 ## Numbers
 

@@ -207,8 +207,9 @@ fn an_early_proposal_by_a_member_that_proposes_two_values() {
 }
 
 #[test]
-fn an_early_proposal_beside_wiped_disks() {
-    for scenario in [WIPE, TWO_WIPES] {
+fn an_early_proposal_beside_lost_and_old_disks() {
+    let rollback = Scenario { faults: &[&[Fault::Rollback], &[Fault::Reboot]], ..PLAIN };
+    for scenario in [WIPE, WIPED_TWICE, TWO_WIPES, rollback] {
         assert!(Scenario { early_proposer: Some(1), ..scenario }.assert_safe().has_unjustified_assents);
     }
 }
