@@ -331,13 +331,13 @@ impl Gateway {
                 if !session.restarting.iter().all(|shards| restarts::trim(&mut request, shards)) {
                     return Ok(());
                 }
-                if session.sends_copies {
-                    if !self.is_needless_copy(id, &request) {
-                        self.handle_request(cx, id, (device, user), request, bytes);
-                    }
-                } else if self.lobby.holds_back(id, &request) {
+                if session.sends_copies && self.is_needless_copy(id, &request) {
+                    return Ok(());
+                }
+                if self.lobby.holds_back(id, &request) {
                     self.hold(cx, id, request, bytes);
-                } else if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes)
+                } else if let Some(request) =
+                    self.brake.pass(cx.now(), (id, self.sessions.owners_of(id)), request, bytes)
                 {
                     self.handle_request(cx, id, (device, user), request, bytes);
                 }

@@ -473,6 +473,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// A later epoch may disallow some of the edits, and only the session brings that.
     fn handle_bridged(&mut self, connection: ConnectionId, id: BoardId, epoch: u64, runs: &[Run]) {
         let core = &mut self.core;
+        core.hear_of_epoch(id.group, epoch, core.context.link.node_of(connection).map(|node| node.relay));
         if let Some(board) = self.boards.get_mut(&id).filter(|_| core.epoch(id.group) >= Some(epoch)) {
             board.handle_bridged(core, runs);
             if core.context.link.is_session(connection) && core.epoch(id.group) == Some(epoch) {

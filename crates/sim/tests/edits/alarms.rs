@@ -193,3 +193,18 @@ fn a_device_that_moves_to_its_standby_takes_its_closed_boards_along() {
     world.set(bob, closed, "meanwhile", "1");
     assert!(world.run_within(ms(1200), |world| count_events(world, ann, is_news) > news));
 }
+
+#[test]
+fn a_move_there_and_back_in_the_middle_of_an_upload_spoils_nothing() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(3));
+    world.narrow(ann, 2_000, 2_000);
+    world.set(ann, group, "large", &"x".repeat(500_000));
+    world.run_for(ms(700));
+    world.pause(relay(0));
+    assert!(world.run_within(ms(1500), |world| relay_of(world, ann) == Some(relay(1))));
+    world.resume(relay(0));
+    assert!(world.run_within(Duration::from_secs(5), |world| world.board(bob, group).contains_key("large")));
+    world.run_until("she is home", |world| relay_of(world, ann) == Some(relay(0)));
+    assert!(time_to_see(&mut world, ann, bob, group) < ms(150));
+    world.settle();
+}

@@ -224,6 +224,22 @@ fn a_removed_device_is_not_bridged() {
 }
 
 #[test]
+fn a_closed_boards_news_comes_once_after_a_stall_and_the_open_one_stays_synced() {
+    let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(12));
+    let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
+    let news = count_events(&world, ann, is_news);
+    world.pause(relay(0));
+    world.set(bob, closed, "meanwhile", "1");
+    assert!(time_to_see(&mut world, bob, ann, open) < ms(250));
+    world.run_for(ms(250));
+    world.resume(relay(0));
+    assert!(
+        !world.run_within(ms(3000), |world| !world.device(ann).board_status(open.first_board()).is_synced)
+    );
+    assert_eq!(count_events(&world, ann, is_news), news + 1);
+}
+
+#[test]
 fn a_removal_that_is_committed_during_a_stall_is_not_missed() {
     for seed in 0..4 {
         let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(seed));

@@ -336,7 +336,11 @@ impl Replica {
         let (stream, header) = (stream_of(&edits), record.header);
         let is_next =
             header.kind == Kind::Edit && stream.0 != core.id && header.sequence == self.next(&stream);
+        // One that the session has brought is merged with its place, since it will not be brought again.
+        let under_number =
+            (stream, header.sequence, Hash::ZERO)..=(stream, header.sequence, Hash([u8::MAX; 32]));
         if !is_next
+            || self.pending.waiting.range(under_number).next().is_some()
             || self.authority(core, &header) != Authority::Holds
             || !record.is_signed_for(&Topic::Board(self.board))
         {
