@@ -11,7 +11,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Shards, Ti
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
-    QUEUED_ROUND_TRIP, RETURN_SPREAD, SHORT_WAIT, SILENCE,
+    QUEUED_ROUND_TRIP, RETURN_SPREAD, SHORT_WAIT, SILENCE, STARVED_BEAT, WIDEST_SPACING,
 };
 
 #[derive(Default)]
@@ -255,12 +255,17 @@ impl Peers {
         2 * full.len() > relays.len()
     }
 
-    /// Whether some batches have to go to a slow peer that has asked for none.
-    pub fn lean_on_the_slow(&self) -> bool {
-        let slow: RelaySet =
-            self.iter().filter(|(_, peer)| peer.is_slow()).map(|(node, _)| node.relay).collect();
-        let up: RelaySet = self.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node.relay).collect();
-        !slow.is_empty() && up.len() - slow.len() < MAJORITY - 1
+    /// The least time between two batches, if a majority needs a peer that has asked for none, or to sign for none.
+    pub fn least_spacing(&self) -> Duration {
+        let relays = |is_so: fn(&Peer) -> bool| {
+            let up = self.iter().filter(|(_, peer)| peer.is_up && is_so(peer));
+            up.map(|(node, _)| node.relay).collect::<RelaySet>().len()
+        };
+        let is_needed = |is_so| relays(is_so) > 0 && relays(|_| true) - relays(is_so) < MAJORITY - 1;
+        match is_needed(Peer::is_slow) {
+            true => STARVED_BEAT,
+            false => WIDEST_SPACING * is_needed(|peer| peer.troubles.is_spared).into(),
+        }
     }
 
     /// The wait at the two promptest relays, which are all that a majority needs. It is at most what two report, so that
