@@ -38,7 +38,7 @@ Standbys and witnesses did not show, so no rung sheds them.
 | Spared: no signatures for peers, cursors a quarter as often | 27.3, 28.4 | 33.3, 35.4 |
 
 A spared node needs no new kind of batch. It computes the root as before, and answers with the `Covered` that it sends the other peers anyway. Pledges then close as usual, even with two such nodes in a cell.
-Its origins hurry the next nearest peer, so their edits are seen as soon as before and saved later by that detour. If all five are spared, the two nearest sign.
+Its origins hurry the next nearest peer, so their edits are seen as soon as before and saved later by that detour. If all five are spared, the two nearest sign, and batches are at least 32 ms apart.
 
 In `slow_machines.rs`, the p99 of the time until an edit is seen is 40 ms in the calm. These are of 30 s from 5 s after the slowing, with seed 1.
 
@@ -107,6 +107,8 @@ The merged spike left 29 to 44 devices at far relays, where the build before had
 ## What it does not do
 
 - The rungs give a quarter. A node that needs 57% of a core at the peak can then live on about 40%, and not on a third, unless its longer turns give the rest.
+- A node at the edge holds on for some seconds and then tips over, since its strain is averaged over 3 s. With a fifth of a processor, two of five builds had a p99 of 560 and 720 ms in the spell in which it did.
+  The last kept within 220 ms at nine shares from 0.18 to 0.24. A bound of 60 ms decides in time, but also sends devices away after single stalls of a second.
 - Epochs and `LastSent` never wait, though they are a third of a collapsed node's time.
 - Jobs for epochs and lookups now have the niceness of handshakes. That is not measured, and the store's threads have none.
 - The door still cannot tell a returning editor from a storm's reader.

@@ -124,7 +124,9 @@ fn a_machine_with_about_a_third_of_its_processor_costs_only_the_detour() {
 
 #[test]
 fn a_machine_with_a_fifth_costs_only_the_detour_and_says_that_it_is_slow() {
+    // With a whole fifth it keeps its devices for a while.
     assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.2)[1], [0]);
+    assert_eq!(assert_one_slow_machine_costs_only_the_detour(0.18), [[0], [0]]);
 }
 
 #[test]

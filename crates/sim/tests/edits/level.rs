@@ -21,7 +21,8 @@ impl Load {
         let [author] = world.add_users();
         let groups = [(); 30].map(|()| world.group_of(author, &[]));
         let starved = world.federation().owner(relay(4), groups[0].shard());
-        world.starve(starved, 0.002);
+        // With twice this it gets by without signing, and is not starved.
+        world.starve(starved, 0.001);
         let mut load = Load { world, author, groups, starved };
         load.run_for(8);
         load
