@@ -224,6 +224,33 @@ fn a_removed_device_is_not_bridged() {
 }
 
 #[test]
+fn nor_is_a_newcomer_under_an_embargo_or_a_stranger() {
+    let (mut world, [ann, bob, cy], group) = trio(Setup { limits: Default::default(), ..Setup::new(13) });
+    for text in ["secret", "overwritten"] {
+        world.set(bob, group, "note", text);
+        world.run_for(ms(700));
+    }
+    let [.., guest, _, _, _, _, stranger]: [Dev; 10] = world.add_users();
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: Topic::Lifts(_) | Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.allow_idle_tamper();
+    world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Editor });
+    world.run_until("he has joined", |world| world.is_member(guest, group));
+    world.kill(ann);
+    [guest, stranger].into_iter().for_each(|device| world.open(device, group));
+    world.run_for(Duration::from_secs(40));
+    let counts = [cy, guest, stranger].map(|device| count_bridged(&mut world, device));
+    let warned =
+        world.meter(|packet| matches!(packet.message, Message::ToDevice(ToDevice::Unheard(_))).into());
+    world.pause(relay(0));
+    world.set(bob, group, "key", "1");
+    world.run_for(ms(1000));
+    assert_eq!((counts.map(|count| count.get()), warned.get()), ([1, 0, 0], 3));
+}
+
+#[test]
 fn a_closed_boards_news_comes_once_after_a_stall_and_the_open_one_stays_synced() {
     let (mut world, [ann, bob], [open, closed]) = pair_in_many_groups(Setup::new(12));
     let is_news = |event: &Event| matches!(event, Event::Changed { board } if board.group == closed);
