@@ -26,16 +26,17 @@ A relay's assent stands in for the proposer's choice of value. Without a further
 
 ## Numbers
 
-Each is one run of `lone.toml`, which makes one change at a time in a small team over five regions. The lab called both valid.
+Each is one run of `lone.toml`, which makes one change at a time in a small team over five regions. The lab called all valid.
 
-| Until a change has ended | Before | With early proposals |
-|---|---|---|
-| All, median | 705 ms | 573 ms |
-| All, 99th percentile | 1,532 ms | 2,392 ms |
-| A rotation, median | 587 ms | 347 ms |
-| Until an added user has joined, median | 811 ms | 573 ms |
+| Until a change has ended | Before | With early proposals | And [no wait for a confirmation](embargoes.md#not-waiting-for-a-confirmation) |
+|---|---|---|---|
+| All, median | 705 ms | 573 ms | 573 ms |
+| All, 99th percentile | 1,532 ms | 2,392 ms | 1,319 ms |
+| A rotation, median | 587 ms | 347 ms | 340 ms |
+| An add, median | | 1,481 ms | 950 ms |
+| Until an added user has joined, median | 811 ms | 573 ms | 573 ms |
 
-The tail is all adds, which waited for a snapshot's confirmation. [That wait has gone since](embargoes.md#not-waiting-for-a-confirmation).
+The targets are 450 and 1,000 ms, and both are missed. The tail is all adds.
 
 ## Wrong guesses
 

@@ -12,6 +12,16 @@ A group had room for 5,000 seats. Once every user's recovery key has one, a comp
 
 The limit is 10,000 under version 6 of the rules. A seat is also refused once a Welcome would pass 7 MiB, since that must fit a frame.
 
+| One run of the group's benchmark, on a shared machine | Before | After |
+|---|---|---|
+| A join at 2,000 seats, after growth from 1,030 | 749 ms | 45 ms |
+| A join at 4,090 seats, after growth from 2,060 | 5,246 ms | 122 ms |
+| A Welcome at 10,000 seats | 5.4 MB | 4.2 MB |
+
+At 10,000 seats a member spends 19 to 32 ms on an epoch, and a relay 26 to 32. A removal from a blank tree has 821 kB, and takes 490 ms to propose.
+
+With 2,000 members, 510 of them online and no snapshots, the slowest of 300 changes in a second took 3.3 s, and 4.1 s with a silent committer. That is one valid run, and the targets are 2 and 3 s.
+
 ## Options
 
 | For relays | Verdict |
