@@ -30,12 +30,15 @@ pub fn with_true_length(frame: &[u8]) -> Vec<u8> {
     encode(&Bytes::copy_from_slice(body))
 }
 
-/// The start of a message, read as a plain one and as one that holds another message behind its variant.
-fn cut_at(message: &[u8], end: usize) -> [Vec<u8>; 2] {
-    let start = &message[..end];
-    let fields = codec::decode_first::<(u64, u32)>(start).map_or(&[][..], |(_, fields)| fields);
-    let holding = [&start[..end - fields.len()], &with_true_length(fields)].concat();
-    [with_true_length(start), with_true_length(&holding)]
+/// The start of a message, read as a plain one and as one that ends with another message.
+fn cut_at(message: &[u8], end: usize) -> impl Iterator<Item = Vec<u8>> {
+    let is_length = |at: &usize| {
+        codec::decode_first::<u64>(&message[*at..]).is_ok_and(|(length, rest)| length == rest.len() as u64)
+    };
+    let holding = (1..end)
+        .filter(is_length)
+        .map(move |at| with_true_length(&[&message[..at], &with_true_length(&message[at..end])].concat()));
+    holding.chain([with_true_length(&message[..end])])
 }
 
 /// Whatever decodes encodes again to the same message, and to no more bytes. Fields of a later release change nothing
