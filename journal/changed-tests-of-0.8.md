@@ -66,3 +66,63 @@ Deleting words changes a text's width, so the deletion itself calls the old text
 
 The rescue has since been [taken out](changes-during-a-restore.md#why-it-was-taken-out), and tests check that such content stays away.
 One way out is to bring no words back for a change that leaves the text's letters in doubt. Another is to have the changer's page write the shape again, from a state that has all earlier deletions. Neither was tried.
+
+## From d584563d to 988af2a8
+
+Another model reviewer read the later changes, commit by commit, and ran nothing. *Unlisted* means that the author had not named the change for review.
+
+### Looser
+
+| Old test or check | New | Verdict |
+|---|---|---|
+| `a_large_group_fills_its_tree_…`, with 300 users | 150 users | **Weaker,** after a failure. Recovery keys doubled the seats, and 300 users took 20 rotations where 19 are allowed. Only half as many devices now race to fill. |
+| `an_early_proposal_beside_lost_and_old_disks` | `…_beside_wiped_disks` | Weaker, unlisted. The model no longer tried an early proposal beside a rolled-back disk, or one that is wiped twice. Mended in f45da784. |
+| `the_first_edit_of_a_quiet_board_is_shown_and_saved_during_a_stall` | Saved within 300 ms, not 200 | Weaker, unlisted. A comment now gives the reason: the second signer is 196 ms away and back. |
+| `a_bridged_edit_is_shown_only_with_its_signature_…` | Its tamperer may be idle. | Weaker, unlisted. The two forgeries would have passed with nothing bridged. Mended by counting what is bridged. |
+| `an_undeleted_group_is_whole` | An absent member's edit is saved or still kept. | Weaker, unlisted. It had to reach everyone, and then a stuck edit passed too. Since 5c726df8 it must be saved or refused. The promise for such an edit was narrowed with its test. |
+| The upgrade of `old_stores` | Up to two further epochs, and any fingerprint | Weaker. The fingerprint is not compared even if no epoch was added. |
+| `devices_that_were_away_read_and_write_…` | They never rotate. | Narrower, after a failure. A rotation is a fair reason for an epoch, but returning with the default settings is no longer tested here. |
+| `a_device_that_is_sent_elsewhere_gets_a_standby_…` | An edit shows in 450 ms, and the move may take 750 more. | Looser for the move, which bridging delays on purpose. The user's wait keeps its limit, and the same goes for `a_device_does_not_go_back_…`. |
+| `a_standby_that_cries_wolf_…` | No move, and its tamperer may be idle. | Stricter on moves. Nothing shows any more that the standby withholds anything, but a new planted bug believes its warning. |
+| The ladder's unit tests | Other figures | They follow the new rules. A node is now starved within 35 late ticks, not 20, and the tick before is no longer asserted. |
+| The lab's `commit_ms` | It leaves out the asker's time offline. | A kinder measure, unlisted. Compare earlier reports with `commit_gross_ms`, which the table now shows too. |
+| `a_machine_with_a_fifth_…`: slow after 5 s | Slow at some time in 35 s. A share of 0.18 has the old deadline. | **Weaker,** after a failure. Its limits on waits stand, but its author saw it fail in two builds of five. |
+| The three scripts of `level.rs` | The node gets half as much processor. | **A workload changed after a failure,** with the same assertions. They need a starved node, and the old share now only makes it stop signing. Nothing checks that such a node stays level under this load. |
+| The expected failure `a_starved_node_saves_edits_promptly_…` | It skips seeds that fail its first half. | **Weaker,** after it failed in another way. It also skips a viewer's wait of over 1 s, which is more than its comment says. One seed still asserts that wait, where up to 35 did. |
+| `a_copy_from_the_last_session_…` | Its delay must happen in 15 of 20 seeds, not all. | Slightly weaker, after a failure. The seeds and the limit stand. |
+| The planted bug `bridged-edit-keeps-no-place` | None | **Dropped, since no script caught it.** So `a_bridged_edit_is_not_taken_for_lost_…` does not guard that line. The journal says so. |
+| The audit's rule that faults cost only time | A `sync` may exit with 1 after an overtaken set. | It follows the new, documented rule, and only for a device that left that key unconfirmed and was told. But every command of that device then prints the note that the excuse looks for, so **any later failure of its `sync` is excused**. The audit should discard the refused edit, and excuse one call. Other lost edits are still caught. |
+
+A model tester read the tests of offline sets and restores.
+
+| Old test | New | Verdict |
+|---|---|---|
+| `damaged_stores`, with offline sets | Imports, and no test damaged the sets' new table. | Weaker, and it hid an export that lacked edits and succeeded. Mended in 0b5203b9. |
+| The two tests of a clock that is ahead | The later value was always sent first. | Weaker, since it won by that order. Mended in 0b5203b9, which plays both. The first to arrive wins, so their names promise more than they test. |
+| `a shape … stays whole` | `… is whole in a version` | Narrower, and disclosed. |
+| `two restores at once bring a nested type back once`, expected to fail | `restoring-in-turn.test.ts` | The new test is stricter for restores that take turns. For one that is cut off, the remaining expected failure covers only text. |
+| `an_offline_set_and_unset_…`, `an_offline_edit_erases_no_value_…`, and the test of stale relays | The new rule | As strict. Two homes that set one key offline are now only in the simulator. |
+
+### As strict, or stricter
+
+| Old test or check | New | Verdict |
+|---|---|---|
+| The check that a remover sends nothing under the old key | It takes timed calls through two relays, or two relays' denials. | Stricter than before, and the second excuse has a test with a liar. |
+| The checks of what a removed device is handed, and the liar | They cover bridged edits. | Stricter |
+| `settle` | It skips purged boards, and checks their erasure. | As strict |
+| The tests of false alarms | `bridging.rs` | Their mechanism is deleted. The new ones allow no move and no subscription. A model tester found two assertions about closed and synced boards missing, which are back. No script moves a device away and back during an upload any more. |
+| `mute_warnings` | It drops bridged edits too. | Right. Its one script needs the edit to stay at one relay. |
+| Six tests that were expected to fail, of embargoes, standbys, a slow machine and a remover's first edit | They pass, with their limits. | Stricter. The slow machine has one seed. The remover's has 20 runs, and a new expected failure for the other cell. |
+| `a_promoted_user_gets_no_board_…` | A relay denies the embargo. | It reaches the same state, with the same assertions. |
+| `change_groups_of_cells_with_two_dates` | It makes groups until both cells have one. | As strict |
+| Scripts that need a key with no seat | `seats_every_key = false` | The same assertions, for groups from 0.7 |
+| `keys_seeds`, and recovery on the command line and in the browser | Every member's key, with nobody online | Stricter. No browser test shows "Waiting to be let in" after a recovery any more. |
+| `one_starved_relay_slows_nobody_…` | The sum cannot overflow. | The same bound |
+| The counts of beats, `a_dozen_viewers_…`, and the relay's rig | The new rule, five relays, and short proofs | As strict |
+| The consensus model's old scenarios | Early proposals are added. | Each is searched as before. |
+| `leave_a_doubtful_edit` | It holds back the session's copy, and drops the standby's. | As strict |
+| The command line's backlog on a slow line | Values that do not compress | Right. The transfer had shrunk to 10 kB. |
+| The fuzz check that a message encodes to no more bytes | It allows for later fields of a nested message too. | Right, since the shorter form must decode to the same message. |
+| The seeds | A third have cold stores, from a generator of their own. | More faults |
+| Three planted bugs that no longer applied | The same mistakes in the new code | They read right, but were not played. |
+| `wire_format.txt` | Pinned again | Old samples were drawn afresh, so the diff cannot show that their bytes are unchanged. |

@@ -117,3 +117,62 @@ In an audience with ten writers that leaves at most ten unasked epochs in place 
 2. Put the change's hash in the header. That must happen before version 6 of the rules is released, or it needs a version 7.
 3. Store and serve slices behind a feature of the link, and teach the simulator's checks that a viewer's roster equals the writers'.
 4. Plant these bugs: a change that is not checked against the header, a key that is not, a ground that is replayed, and a secret that outlives its blanking.
+
+## A model reviewer's findings
+
+The reviewer wrote none of this. It read the design beside `crates/group` and `crates/membership`, and ran nothing.
+**Do not build it as it stands.** One relay can lock a viewer out, and the grounds do not keep their promise.
+
+| Can one relay, alone or with a member, | Answer |
+|---|---|
+| decide anything? | No. It still takes a certificate. |
+| show a viewer a false writer? | No, provided that honest relays compute the change before they vote. |
+| keep a removed user reading? | It gives that user no new key. But it can put off the removal (4). |
+| lock a viewer out? | **Yes, alone** (1, 2, 3). |
+
+### Holes
+
+1. **The key does not check the levels.** Each path secret derives from the one below, so the commit secret depends on how many levels there are, and not on which (RFC 9420, 7.4).
+   A relay names other levels, and the viewer gets the right key and files its secrets wrongly. At a later epoch every honest relay's slice fails, so it rejoins or resets. A misfiled secret also outlives its blanking.
+   MLS has each member compare its derived keys with the path's public ones (7.5), and the slice leaves those out.
+2. **Nothing checks a Welcome's leaf index.** The roster has no indexes, and the tree is left out. With a wrong one the Welcome opens, but no later ciphertext does, and the viewer's rotations are refused.
+   Let the certified change give the leaf of the committer, of each new or replaced seat, and the path's levels. Relays should find a session's leaf from its device.
+3. **A bad slice has no author.** The second relay may be down, or be asked through the liar. Then one relay causes a rejoin, or a reset that marks an honest committer as suspect.
+   With every part certified, a slice that fails its proof means another relay, and only one that passes and does not open means a rejoin.
+4. **A connected whole member can block a removal.** A device cannot commit its own removal, and sliced viewers are prompted only if no whole member is connected. So a stolen writer keeps its seat by staying online, or by having a silent accomplice do so.
+   Prompt viewers once the whole members have failed. The promise that a revoked device loses its seats when another member is next online then rests on the untried Welcome to itself.
+5. **A Welcome bypasses the grounds.** Three relays and a viewer spoil a slice, and answer the rejoin with any roster. A checkpoint does the same.
+6. **The grounds are too few.** A false link with an editor's role makes a join look right. So does a false seat under a viewer who is later promoted, and a false span of writing.
+   Naming an owner, an undeletion and a pardon also give the right to write. A false purge or deletion erases the viewer's copy.
+   Either give grounds for all of these, or drop grounds and say that three relays and a member can show a viewer anything. Given 5, the second is the honest choice, and it needs no logic twice.
+7. **Nothing checks the viewer's roster after its Welcome,** since the header's hash is of the whole one. A bug in applying a change would go unseen.
+8. **Ten writers do not fill a tree.** A path sets only the nodes above its committer. Founders sit side by side, so nearly the whole tree stays blank and a removal still takes about 821 kB. Spread evenly, they leave some 2,000 ciphertexts.
+   Recovery keys take half of the leaves and never rotate. Measure this before viewers stop filling.
+
+Hole 5 seems to [exist today](bugs/made-up-checkpoint.md), and needs no member. `Member::resume` takes any certified checkpoint whose hashes of keys continue its own, and those hashes are public.
+Three relays could make one up from a device's standby package. The device would seal under their key, and share its earlier keys as it does after a reset. That would break the promise of secrecy, and needs a test.
+An honest checkpoint's key links lead to every earlier key, so a device could demand that they reach one which it held.
+
+### Case by case
+
+| Case | Verdict |
+|---|---|
+| Removal and revocation | The keys hold, since relays and writers check the tree. See 4. The change must also carry the links that a removal ends, and whether the epoch takes rights away. |
+| Embargoes | They hold. Relays enforce them from the whole epoch, and a slice gives no more than a Welcome does. |
+| Owners | "It can only read" is the wrong test. In a deleted group that is kept, every device can only read, so the owner would be sliced when it must undelete. Go by the role. |
+| Recovery keys, links and codes | Their holders must commit, so they need whole Welcomes and epochs, and relays must go on keeping those. Signing in gets no cheaper. |
+| Copies and backups | The change must carry the sealed roots of rejoins, which of a device's own updates took effect, and its unseen outcomes. Otherwise copies lock each other out. |
+| Promotion | The rules do not know which devices are sliced, and one that has never rotated has no standby. Let the device become whole by itself, before it writes. |
+| Devices of 0.7 | They follow no group under version 6, so slices cannot mislead them. But they decode a header before they read its version. With a new field they would see a damaged epoch, and not one that needs an upgrade. |
+
+### The header
+
+Add no field. Let the new rules define `roster` as a hash of these parts, which leaves the layout and all stored hashes as they are:
+
+- The roster, as today, and the part of it that a viewer keeps (7).
+- The change, with the leaves and levels of 1 and 2.
+- The tree hash, the confirmed transcript hash and the path's public keys.
+- A Merkle root of the ciphertexts and of the Welcome's secrets, each with its node. The proof is about 450 bytes at 10,000 seats, and is needed only after a failure (3).
+
+**None of this should go into version 6.** Nothing reads it yet, so its encoding would be fixed for good untested, and the list above has already outgrown the design's single hash.
+Version 7 costs a further feature, and a wait until a group's devices have upgraded or an admin leaves them behind.
