@@ -18,6 +18,8 @@ mod history;
 mod identity;
 mod intent;
 mod invite;
+#[cfg(test)]
+mod made_up_welcomes;
 mod mailbox;
 mod member;
 mod mls;
