@@ -50,7 +50,7 @@ A node that hears no other relay still passes edits on between its own.
 
 A full disk or a failed bucket does not hold up the restart that gives a node new settings.
 
-To upgrade, install the new program on every machine, and restart. Operators and apps upgrade when they like, since all releases that speak protocol 6 [work together](../../docs/mixed-releases.md).
+To upgrade, install the new program on every machine, and restart. 
 
 ## Turn on a feature
 
