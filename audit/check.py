@@ -164,7 +164,7 @@ def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
 
 def keeps_an_overtaken_edit(team: TeamHistory, call: Event) -> bool:
     """A `sync` says so if an unconfirmed edit of the one key that several write has met a value that it had not seen."""
-    if call["op"] != "sync" or "were refused" not in call["err"]:
+    if call["op"] != "sync" or not call["err"].endswith("erases them\nerror: not all of this device's work is saved"):
         return False
     own = [other for other in team.calls if other["device"] == call["device"] and other["start"] <= call["start"]]
     was_left = any(other["op"] == "set" and other["key"] == "contested" and other["exit"] != 0 for other in own)

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was when they were written.
-The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/README.md) have a folder of their own. The other folders hold losing designs and probes, and are outside the build.
+The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/README.md) have a folder of their own, and so has [what was cut from the manual](cut-from-the-manual). The other folders hold losing designs and probes, and are outside the build.
 
 ## The twenty that matter most
 
@@ -81,6 +81,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Ten thousand seats](ten-thousand-seats.md)
 - [Viewers that follow an epoch by their slice](viewers-follow-slices.md), a design
 - [A group's owner, offboarding and undeleting](owners.md)
+- [Signing in anywhere](signing-in.md)
+- [Trash, and purging boards](purging-boards.md)
 
 ## Consensus
 
