@@ -280,5 +280,8 @@ fn start_earliest<S: Store, D>(core: &mut Core<S>, content: &mut Content<D>, off
         content
             .footing
             .change(core, content.board, |footing| (footing.is_void, footing.starts_earliest) = (true, true));
+    } else if content.interim.is_some() {
+        // It is being read afresh already, as for a new round. The app sees the old copy until that has ended.
+        content.footing.change(core, content.board, |footing| footing.starts_earliest = true);
     }
 }
