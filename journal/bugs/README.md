@@ -772,3 +772,4 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - **Open:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
+- [Questions to a witness read a large row without limit](witnesses-reread-snapshots.md)

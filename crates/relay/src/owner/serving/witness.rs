@@ -172,6 +172,12 @@ impl<S: Store> Owner<S> {
                     state.has_branches(),
                 )
             });
+            // Each answer about a board with branches reads its snapshots. The device asks again.
+            if has_branches
+                && topic.group().is_some_and(|group| self.shared.heavy_reads.are_spent_on(group.0))
+            {
+                return;
+            }
             // Most routine questions are about idle boards, whose rows would have to be read.
             let is_long = asker.pace != Pace::Lazy || heads.len() > MAX_NAMED_LOGS;
             let heads =
