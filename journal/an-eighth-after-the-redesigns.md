@@ -37,3 +37,8 @@ One reader in the team that bursts never caught up. A fresh device read its boar
 - **These hosts hardly froze.** [A probe](an-eighth-after-the-redesigns/stalls.py) at real-time priority was never over 59 ms late on a node's machine, although one lost 1.7 cores. So the tail was ours, and the run says little about bridging real stalls. It ended as the slow phase began.
 - **Stepping back was forty times worse than dying.** A dropped batch made a node starved at once, and all gateways changed owners. Their restarts counted as a crowd of refugees, which forbids being slow, so all changed back. Open boards then queued behind closed ones. [The ladder's entry](the-ladder.md) has the repairs.
 - **One team of 2,000 sets the peak's p99, and the burst's.** Its 2,100 devices share one worker, which was over 70% busy and late by 225 ms. That team has 6% of an eighth's samples and about 1% of the whole's.
+
+## The second question
+
+The repaired build was far worse on a second set of machines, and stayed slow for minutes after a burst. Is that the machines, or the repairs? And is it the bridging of nodes that say they are late, which sent up to 100,000 messages a second?
+Both take that size and those very machines, so bef1340f and a build without that rule play there next.
