@@ -42,3 +42,49 @@ One reader in the team that bursts never caught up. A fresh device read its boar
 
 The repaired build was far worse on a second set of machines, and stayed slow for minutes after a burst. Is that the machines, or the repairs? And is it the bridging of nodes that say they are late, which sent up to 100,000 messages a second?
 Both take that size and those very machines, so bef1340f and a build without that rule play there next.
+
+## Three runs on the same machines
+
+All had seed 86, on 56 machines whose hosts took more: one node's machine in ten lost over a core, against 0.6 before. Each build ran once, in this order.
+
+| Seen, ms above the links: median, p99 | [ba89f43f](an-eighth-after-the-redesigns/second.md), valid | [bef1340f](an-eighth-after-the-redesigns/third.md), void |
+|---|---|---|
+| Peak | 32, 264 | 35, 6,423 |
+| Burst | 50, 5,276 | Not comparable |
+| A relay killed | 216, 7,143 | 83, 2,703 |
+| It stays down | 283, 25,821 | 51, 6,980 |
+| Storm | 401, 20,054 | 50, 2,703 |
+| After the storm | 311, 9,503 | 29, 261 |
+| A relay silent | 256, 9,830 | 56, 4,162 |
+| Two nodes at 40% | 233, 5,571 | 51, 6,488 |
+| Devices away after the storm | 59,700 | 900 |
+| Violations | 0 | 3, of one late board |
+
+The second lacks the worker of the team that bursts, which had not finished when we fetched.
+
+- **The machines decide most.** bef1340f took 157 ms at the peak on the first set and 6,423 on this one. So its first run was luck, and **slow machines still set the tail.**
+- **The repairs helped the peak and harmed the recovery.** ba89f43f never got back to a calm median after the burst. Nearly half of all devices stayed away, the median main thread was 98% busy, and 101,000 messages a second were bridged, beside 206,000 ordinary ones. Its median stayed over 200 ms until the run ended, three minutes later.
+
+The third run was 92ec9322 with [a patch](an-eighth-after-the-redesigns/no-late-pulses.patch) by which no node says that it is late. **We lost most of it,** by giving the machines back before we had seen that the fetch was incomplete. [What is left](an-eighth-after-the-redesigns/fourth.md) is all 20 nodes and the eight workers of the large teams.
+
+| | Late nodes are bridged | They are not |
+|---|---|---|
+| Seen p99 of the teams of 300: relay down, storm, afterwards | 4,817, 4,850, 590 | 1,794, 287, 159 |
+| Of the team of 2,000 that has cursors | 11,862, 7,307, 1,020 | 831, 922, 176 |
+| Of the team that bursts | 57,672, 42,205, 36,176 | 1,720, 942, 766 |
+| Of the teams of 300, beside two nodes at 40% | 477 | 606 |
+| Cores after the storm | 26 | 19 |
+| Bridged messages a second after the storm | 101,000 | 850 |
+| Sessions' restarts in the storm | 158,552 | 7,475 |
+
+So **bridging a node that is short of time most likely feeds the overload.** Its standbys' nodes then serve every viewer a second time, become late themselves, and ask to be bridged in turn. Bridging a stall has no such loop.
+That is one run against one, and the hosts took less in the last. The rule is still in the code, since there was no time left to take it out with its tests and run everything again.
+
+The four runs took 172 core-hours.
+
+## What to do next
+
+1. Take late pulses out, or give them a budget that two late nodes of a cell cannot exceed. Show the loop first on one machine, with two slow nodes in one cell and a burst.
+2. At the peak, 10,000 devices were away from their relay and 15,000 sessions restarted in a minute. Each of those costs a detour, so a slow machine should lose shards to its own relay instead.
+3. Stores fetched for 7 to 16% of edits at the peak, although they fit in memory and almost no read blocked. Reader threads were prominent in a slow node's profile. Find why a store counts as cold there.
+4. A burst among 2,000 still costs that team 10 to 25 s, and its changes 20 s or more.
