@@ -12,7 +12,7 @@ Machines differ more than builds, so the build from before the redesigns plays o
 
 `workday`'s p99 had gone from 45 ms to as much as 141, and we had blamed the devices' new handshakes. **That was wrong.** The lab's table put 76 to 95% of the slowest 1% on detours.
 In set-up a node had called itself slow for 3 s, because requests had waited 1.7 s, and had sent its devices away for 20 to 60 s. Half a minute later 1,741 of 32,000 were still at another relay. One device in a hundred that is away sets the p99.
-Requests' waits now send nobody away, and a device is [home within seconds](bridging-stalls.md).
+Requests' waits now send nobody away, and a device is [home within seconds](bridging-stalls.md). **That [did not end the tail](#on-one-quiet-machine).**
 
 A valid run beside a load of 100 needed real-time priority for the whole lab. With a large share of the processor alone, main threads still waited for one 45% of the time.
 
@@ -82,9 +82,28 @@ That is one run against one, and the hosts took less in the last. The rule is st
 
 The four runs took 172 core-hours.
 
+## On one quiet machine
+
+`workday --time-scale 0.5` ran on 32 quiet cores, in turn with 0.7.0, with fresh seeds. No run was void or had a violation.
+
+| | 1bf4b821 | 92ec9322 |
+|---|---|---|
+| Seen at p99, ms | 46, 47, 46 | **124, 134, 130** |
+| Saved: median, ms | 17, 17, 17 | 25, 27, 25 |
+| Saved at p99, ms | 59, 62, 64 | **122, 166, 160** |
+| Devices away from their relay | 1, 0, 0 | 573, 487, 684 |
+| A change: median, ms | 954, 1,106, 1,090 | 647, 627, 639 |
+| A change at p99, ms | 4,751, 4,620, 4,588 | 1,540, 1,360, 1,458 |
+| µs an edit | 370, 359, 365 | 337, 330, 320 |
+| Bytes an edit, to devices and on trunks | 3,966, 3,892, 4,023 | 3,482, 3,257, 3,351 |
+| Memory, MiB | 2,760, 2,560, 2,825 | 2,782, 2,777, 2,868 |
+
+Changes' figures leave out an asker's absence only on the right. Three quarters of the slowest 1% are still detours, so about 2% of devices are at another relay on a calm day, where 0.7 has none. We have not found what sends or keeps them there.
+
 ## What to do next
 
-1. Take late pulses out, or give them a budget that two late nodes of a cell cannot exceed. Show the loop first on one machine, with two slow nodes in one cell and a burst.
-2. At the peak, 10,000 devices were away from their relay and 15,000 sessions restarted in a minute. Each of those costs a detour, so a slow machine should lose shards to its own relay instead.
-3. Stores fetched for 7 to 16% of edits at the peak, although they fit in memory and almost no read blocked. Reader threads were prominent in a slow node's profile. Find why a store counts as cold there.
-4. A burst among 2,000 still costs that team 10 to 25 s, and its changes 20 s or more.
+1. Find why devices are away on a calm day. It shows on one machine, in `devices_away`.
+2. Take late pulses out, or give them a budget that two late nodes of a cell cannot exceed. Show the loop first on one machine, with two slow nodes in one cell and a burst.
+3. At the peak, 10,000 devices were away from their relay and 15,000 sessions restarted in a minute. Each of those costs a detour, so a slow machine should lose shards to its own relay instead.
+4. Stores fetched for 7 to 16% of edits at the peak, although they fit in memory and almost no read blocked. Reader threads were prominent in a slow node's profile. Find why a store counts as cold there.
+5. A burst among 2,000 still costs that team 10 to 25 s, and its changes 20 s or more.
