@@ -76,6 +76,11 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("syncs_total", "Syncs of the write-ahead log.", report.effort.syncs),
         ("blocked_reads_total", "Reads of the store for which the main thread waited.", report.reads.blocked),
         ("fetches_total", "Times that work waited while other threads read for it.", report.reads.fetches),
+        (
+            "fetched_reads_total",
+            "Those threads' reads that waited for the disk.",
+            report.reads.fetched_from_disk,
+        ),
         ("turns_total", "Turns of the main thread.", report.turns),
     ];
     let times = [

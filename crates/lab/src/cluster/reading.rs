@@ -80,6 +80,7 @@ fn said_since(now: &Report, before: Option<&Report>) -> NodeUsage {
             (Cost::TrunkBytes, on_trunks(|trunk| trunk.sent_bytes)),
             (Cost::BlockedReads, grown(|report| report.reads.blocked)),
             (Cost::Fetches, grown(|report| report.reads.fetches)),
+            (Cost::FetchedFromDisk, grown(|report| report.reads.fetched_from_disk)),
             (Cost::Turns, grown(|report| report.turns)),
         ]),
         ..NodeUsage::default()

@@ -191,6 +191,7 @@ pub enum Cost {
     Turns,
     BlockedReads,
     Fetches,
+    FetchedFromDisk,
 }
 
 impl Tally {

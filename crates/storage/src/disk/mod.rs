@@ -173,7 +173,8 @@ impl DiskStore {
 
     pub fn read_counts(&self) -> ReadCounts {
         let (blocked, blocked_for) = self.backend.blocked.get();
-        ReadCounts { blocked, blocked_for, fetches: self.last_fetch.0 }
+        let fetched_from_disk = self.backend.waits().count() - blocked;
+        ReadCounts { blocked, blocked_for, fetches: self.last_fetch.0, fetched_from_disk }
     }
 
     pub fn write_gauge(&self) -> WriteGauge {

@@ -133,6 +133,10 @@ impl Threads {
         &self.shared.readers
     }
 
+    pub(super) fn waits(&self) -> &Waits {
+        &self.shared.waits
+    }
+
     pub(super) fn scrubs_finished(&self) -> u64 {
         self.shared.scrubs_finished.load(Relaxed)
     }
