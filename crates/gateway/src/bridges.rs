@@ -53,7 +53,6 @@ impl Gateway {
         if has_looked {
             let (now, can_go_on) = (cx.now(), can_bridge(cx));
             self.end_bridges(cx, |_, bridge| bridge.until <= now || !can_go_on);
-            Vec::from_iter(self.pulses.late()).into_iter().for_each(|late| self.begin_bridge(cx, late));
         }
     }
 

@@ -4,14 +4,13 @@
 //! another cell is watched through the sibling in that cell, or every two nodes would need a trunk.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessellate_relay_base::timers::SLOW_WAIT;
 use tessellate_wire::bridge::Lapse;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Shard, Time};
 
-use super::timers::{BRIDGE_LASTS, LATE_FOR, PULSE, WATCH_LASTS};
+use super::timers::{BRIDGE_LASTS, PULSE, WATCH_LASTS};
 use crate::context::Context;
 
 /// Looks are counted, and not time, so that a node's own pauses are not taken for another's.
@@ -29,8 +28,6 @@ pub struct Pulses {
     /// The nodes that watch this one, and when each last said so.
     watchers: BTreeMap<NodeId, Time>,
     next: Time,
-    /// Its own pulses say that it is.
-    is_late: bool,
     /// Since another relay was heard.
     quiet_ticks: u32,
     /// For the gateway to act on.
@@ -49,8 +46,6 @@ struct Watched {
     /// `None` until it sends pulses, since a gap then means nothing.
     missed: Option<u32>,
     lapse: Lapse,
-    /// It has said that it is late, and counts as that until then.
-    late_until: Time,
 }
 
 impl Watched {
@@ -126,26 +121,9 @@ impl Pulses {
         }
     }
 
-    pub fn handle_pulse(&mut self, cx: &mut Context, from: NodeId, is_late: bool) {
-        let Some(watched) = self.watched.get_mut(&from).filter(|it| it.through.is_none()) else { return };
-        watched.missed = Some(0);
-        if is_late {
-            watched.late_until = cx.now() + LATE_FOR;
-            watched.set_lapse(cx, from, Lapse::Late, &mut self.changes);
-        }
-    }
-
-    /// Decides whether this node asks to be bridged. Where all are short of time, that would only add to the load.
-    /// Devices that have had to subscribe again see nothing until their requests have stopped waiting.
-    pub fn review(&mut self, cx: &Context, has_gaps: bool, requests_wait: Duration) {
-        let is_outdone = |others: Duration| cx.ladder.strain() >= SLOW_WAIT.max(2 * others);
-        self.is_late = cx.peers.strain_of_two().is_some_and(|others| {
-            has_gaps || is_outdone(others) || self.is_late && requests_wait >= SLOW_WAIT
-        });
-    }
-
-    pub fn late(&self) -> impl Iterator<Item = NodeId> {
-        self.watched.iter().filter(|(_, watched)| watched.lapse == Lapse::Late).map(|(node, _)| *node)
+    pub fn handle_pulse(&mut self, from: NodeId) {
+        let direct = self.watched.get_mut(&from).filter(|watched| watched.through.is_none());
+        direct.into_iter().for_each(|watched| watched.missed = Some(0));
     }
 
     /// Any frame has come from the node.
@@ -156,9 +134,7 @@ impl Pulses {
         if let Some(watched) = self.watched.get_mut(&from) {
             // After a silence it may have restarted, and forgotten its watchers.
             watched.missed = watched.missed.filter(|_| watched.lapse != Lapse::Silent).map(|_| 0);
-            if watched.lapse == Lapse::Silent || watched.late_until <= cx.now() {
-                watched.set_lapse(cx, from, Lapse::None, &mut self.changes);
-            }
+            watched.set_lapse(cx, from, Lapse::None, &mut self.changes);
         }
     }
 
@@ -189,8 +165,7 @@ impl Pulses {
             return false;
         }
         self.next = cx.now() + PULSE;
-        let pulse = PeerMessage::Pulse { is_late: self.is_late };
-        self.watchers.keys().for_each(|node| cx.send(*node, Lane::Control, &pulse));
+        self.watchers.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Pulse));
         let has_time = cx.health.is_ready() && cx.ladder.strain() < SLOW_WAIT;
         for (&node, watched) in &mut self.watched {
             let Some(missed) = watched.missed.as_mut().filter(|_| watched.lapse != Lapse::Silent) else {

@@ -35,9 +35,7 @@ pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 pub const PULSE: Duration = Duration::from_millis(33);
 /// After such a node last asked: it gets no more pulses.
 pub const WATCH_LASTS: Duration = Duration::from_secs(30);
-/// After a node last said that it is late: it no longer counts as that.
-pub const LATE_FOR: Duration = Duration::from_secs(1);
-/// After a bridge began: it ends. If its node is still late and not silent, another begins, for those who stand by now.
+/// After a bridge began: it ends. Its devices have moved by now, unless their node serves them well.
 pub const BRIDGE_LASTS: Duration = Duration::from_secs(4);
 /// Bridges are this far ahead of their budget: no more begin.
 pub const BRIDGES_BURST: Duration = Duration::from_secs(2);

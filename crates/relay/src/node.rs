@@ -257,7 +257,7 @@ impl<S: Store> Node<S> {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
                 Ok(PeerMessage::Watch) => self.gateway.pulses.handle_watch(from, cx.now()),
-                Ok(PeerMessage::Pulse { is_late }) => self.gateway.pulses.handle_pulse(cx, from, is_late),
+                Ok(PeerMessage::Pulse) => self.gateway.pulses.handle_pulse(from),
                 Ok(PeerMessage::WatchFor(of)) => self.gateway.pulses.handle_watch_for(cx, from, of),
                 Ok(PeerMessage::Lapse { of, lapse }) => self.gateway.pulses.handle_lapse(cx, from, of, lapse),
                 Ok(PeerMessage::Admitted { token, user }) => {
@@ -429,8 +429,6 @@ impl<S: Store> Node<S> {
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
             self.gateway.tick(&mut self.owner.shared.cx);
-            let requests_wait = self.gateway.wait(now).max(self.owner.wait(now));
-            self.gateway.pulses.review(&self.owner.shared.cx, self.owner.vitals.has_gaps, requests_wait);
         }
         self.gateway.restart_unlinked(&mut self.owner.shared.cx);
         self.gateway.tend_bridges(&mut self.owner.shared.cx);

@@ -41,7 +41,7 @@ fn one_more_packet_changes_no_id_and_no_later_time() {
         world.run_for(ms(1_000));
         if is_disturbed {
             let [from, to] = [0, 1].map(|seat| world.nodes()[seat].into());
-            world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Pulse { is_late: false }) });
+            world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Pulse) });
         }
         world.run_for(ms(1_000));
         let [ann, bob] = world.add_users();

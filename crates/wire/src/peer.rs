@@ -111,11 +111,7 @@ pub enum PeerMessage {
     },
     /// Some of the receiver's devices stand by at the sender, which wants a [`PeerMessage::Pulse`] many times a second.
     Watch,
-    Pulse {
-        /// The sender's devices wait far longer than its peers'.
-        #[serde(default)]
-        is_late: bool,
-    },
+    Pulse,
     /// From the heir of that map's next planned move to the node that gives up the shards, which then signs the step.
     ReadyToInherit {
         map_version: u64,
@@ -150,7 +146,7 @@ impl PeerMessage {
     pub fn is_heartbeat(&self) -> bool {
         matches!(
             self,
-            PeerMessage::Ping { .. } | PeerMessage::Pong(_) | PeerMessage::Watch | PeerMessage::Pulse { .. }
+            PeerMessage::Ping { .. } | PeerMessage::Pong(_) | PeerMessage::Watch | PeerMessage::Pulse
         )
     }
 }

@@ -310,7 +310,7 @@ impl<S: Store> Owner<S> {
             | PeerMessage::ReadyToInherit { .. }
             | PeerMessage::Unlinked { .. }
             | PeerMessage::Watch
-            | PeerMessage::Pulse { .. }
+            | PeerMessage::Pulse
             | PeerMessage::WatchFor(_)
             | PeerMessage::Lapse { .. }
             | PeerMessage::AskDate { .. }

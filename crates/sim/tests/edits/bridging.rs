@@ -8,7 +8,6 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{Features, GroupId, Topic};
 
 use crate::alarms::{count_moves, pair, pair_in_many_groups, time_to_see};
@@ -146,31 +145,6 @@ fn a_stall_of_the_owner_behind_another_gateway_is_bridged() {
     assert!(time_to_see(&mut world, bob, ann, group) < ms(250));
     assert!(time_to_see(&mut world, ann, bob, group) < ms(100));
     world.resume(own);
-    world.settle();
-}
-
-#[test]
-fn a_node_that_says_it_is_late_is_bridged_for_as_long_as_it_does() {
-    let (mut world, [ann, bob, cy], group) = trio(Setup::new(10));
-    world.tamper(|packet| match &mut packet.message {
-        _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
-        Message::Peer(PeerMessage::Pulse { is_late }) => {
-            *is_late = true;
-            Fate::Deliver
-        }
-        Message::ToDevice(ToDevice::Run { .. }) => Fate::Delay(ms(400)),
-        _ => Fate::Deliver,
-    });
-    world.run_for(ms(200));
-    for (author, viewer) in [(bob, ann), (ann, cy)].repeat(30) {
-        assert!(time_to_see(&mut world, author, viewer, group) < ms(150));
-        world.run_for(ms(100));
-    }
-    world.stop_tampering();
-    world.run_for(ms(1500));
-    let bridged = count_bridged(&mut world, ann);
-    time_to_see(&mut world, bob, ann, group);
-    assert_eq!((bridged.get(), relay_of(&world, ann)), (0, Some(relay(0))));
     world.settle();
 }
 
