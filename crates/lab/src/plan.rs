@@ -53,7 +53,7 @@ pub struct Arrivals {
 }
 
 /// Teams are dealt out in turn, busiest first, so workers get about the same load. Those with timed devices go round
-/// first, since they recur at even gaps and would otherwise fall to the same few workers.
+/// first, and then each size in turn, since both recur at even gaps and would otherwise fall to the same few workers.
 pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
     let reserved = reserved_workers(workload, share.count);
     let (mut taken, mut shared) = (0, (reserved..share.count).cycle());
@@ -64,7 +64,9 @@ pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
         taken += class.own_workers;
         let has_burst = workload.has_burst(index);
         let mut mine: Vec<usize> = (0..class.count).collect();
-        mine.sort_by_cached_key(|number| !(0..class.groups).any(|group| is_full(class, *number, group)));
+        let is_timed = |number| (0..class.groups).any(|group| is_full(class, number, group));
+        let sizes = class.devices[1] - class.devices[0] + 1;
+        mine.sort_by_cached_key(|number| (!is_timed(*number), number % sizes));
         mine.retain(|_| own.next().or_else(|| shared.next()) == Some(share.index));
         mine.sort_unstable();
         let mine = mine.into_iter().map(|number| TeamPlan::new(class, index, number, seed, total_weight));

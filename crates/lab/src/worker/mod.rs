@@ -79,7 +79,7 @@ pub async fn work(
 ) -> Result<(Tally, Vec<GroupHistory>)> {
     let mut tally = Tally::new(&workload);
     tally.shares.push((seed, share));
-    let run = Arc::new(Run::new(workload, Options::from(federation).config));
+    let run = Arc::new(Run::new(workload, Options::from(federation).config, share.count));
     let (began, (in_set_up, mut set_up_over)) = (Instant::now(), mpsc::channel::<()>(1));
     let mut teams = JoinSet::new();
     for plan in plan::teams(&run.workload, seed, share) {
@@ -153,7 +153,7 @@ pub async fn work(
 }
 
 impl Run {
-    fn new(workload: Workload, mut config: Config) -> Run {
+    fn new(workload: Workload, mut config: Config, workers: usize) -> Run {
         config.merge_backlog = workload.devices.merge_edits;
         config.gesture_span =
             workload.devices.gesture_span_ms.map_or(config.gesture_span, Duration::from_millis);
@@ -168,8 +168,8 @@ impl Run {
             config,
             has_start: watch::Sender::new(false),
             team_slots: Semaphore::new(TEAMS_IN_SET_UP),
-            enrolling: Gate::new(SLOW_ENROLMENT),
-            founding: Gate::new(SLOW_FOUNDING),
+            enrolling: Gate::new(SLOW_ENROLMENT, workers),
+            founding: Gate::new(SLOW_FOUNDING, workers),
             recorders: Mutex::default(),
             groups: 0.into(),
             late_teams: 0.into(),
