@@ -56,6 +56,12 @@ pub trait Host {
     fn send_when_synced(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Dropped if the session has ended.
     fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply);
+    /// The same replies, which may be large, for each of these sessions. Later ones may overtake them.
+    fn reply_to_all(&mut self, sessions: &[u64], group: GroupId, replies: Vec<EpochReply>) {
+        for session in sessions {
+            replies.iter().for_each(|reply| self.reply(*session, group, reply.clone()));
+        }
+    }
     fn is_connected(&self, session: u64) -> bool;
     /// Whether the trunk to the session's gateway can take a large answer now.
     fn has_room(&self, session: u64) -> bool;

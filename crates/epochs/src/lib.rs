@@ -398,6 +398,9 @@ impl Epochs {
 
     /// A device subscribed to the board, or joined its waiting list.
     pub fn handle_subscribed(&mut self, host: &mut impl Host, caller: Caller, group: GroupId) {
+        if let Some(busy) = self.busy.get_mut(&group) {
+            busy.audience.under_way.forget(caller.session);
+        }
         if rows::ATTENTION.get(host.store(), group, &()).is_some() {
             self.visit_lazily(host, group, |group| group.tell_of_fork(caller.session));
         }

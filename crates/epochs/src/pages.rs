@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::budget::Budget;
@@ -16,7 +17,11 @@ use super::timers::{LONGEST_PAUSE, PAGES_BURST, POLL};
 use super::{Host, chapters, welcomes};
 
 /// A page this small is charged but holds nothing up, so routine changes never wait for a budget.
-const SMALL_PAGE_BYTES: u64 = 16 << 10;
+pub const SMALL_PAGE_BYTES: u64 = 16 << 10;
+/// One reading of a large page serves up to so many sessions, and crosses to each of their gateways once.
+pub const SHARERS: usize = 16;
+/// A group's large pages cross a trunk at this rate at most, since other groups' edits wait behind them.
+const GROUP_BYTES_PER_S: u64 = 16 << 20;
 /// About what a certificate adds to a value.
 const CERTIFICATE_BYTES: usize = 400;
 
@@ -38,7 +43,7 @@ pub struct Pages {
     resume_at: Time,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum Page {
     Epochs(Range<u64>),
     Chapters { newest: Hash },
@@ -124,8 +129,9 @@ impl<H: Host> Group<'_, H> {
             let Some((session, page)) = self.pages.take_next() else { break };
             let has_room = self.host.has_room(session);
             let fits = |bytes| has_room || bytes <= SMALL_PAGE_BYTES;
+            let mut sessions = vec![session];
             let bytes = match page.clone() {
-                Page::Epochs(numbers) => self.send_page(session, numbers, fits),
+                Page::Epochs(numbers) => self.send_page(&mut sessions, numbers, fits),
                 Page::Chapters { newest } => {
                     let page = chapters::page(self.host.store(), self.id, newest);
                     let bytes = chapters_size(&page);
@@ -139,9 +145,11 @@ impl<H: Host> Group<'_, H> {
                 self.pages.held.insert(session, page);
             }
             let budget = &mut self.budgets.devices;
-            budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
+            budget.spend(self.now, bytes * sessions.len() as u64, self.host.limits().backfill_bytes_per_s);
             if bytes > SMALL_PAGE_BYTES {
-                self.busy.pages.resume_at = self.now + budget.wait(self.now, PAGES_BURST).min(LONGEST_PAUSE);
+                let sending = if has_room { time_to_send(bytes) } else { Duration::ZERO };
+                let pause = budget.wait(self.now, PAGES_BURST).max(sending);
+                self.busy.pages.resume_at = self.now + pause.min(LONGEST_PAUSE);
             }
         }
         if !self.pages.held.is_empty() {
@@ -149,15 +157,22 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    /// Sends the page if it fits, and returns its size.
-    fn send_page(&mut self, session: u64, numbers: Range<u64>, fits: impl Fn(u64) -> bool) -> u64 {
+    /// Sends the page to the one session if it fits, and returns its size. It adds those that have shared it.
+    fn send_page(&mut self, sessions: &mut Vec<u64>, numbers: Range<u64>, fits: impl Fn(u64) -> bool) -> u64 {
         let (first, newest) = (self.horizon().first, numbers.end - 1);
         if numbers.start >= first {
             let epochs = rows::epochs(self.host.store(), self.id, numbers.clone(), Welcomes::Without);
             let bytes = size(&epochs);
             if fits(bytes) {
-                self.notices_for(numbers).into_iter().for_each(|notice| self.reply(session, notice));
-                self.reply(session, EpochReply::Epochs { epochs, newest });
+                let affordable = self.host.limits().backfill_bytes_per_s / bytes.max(1) / SHARERS as u64;
+                let page = Page::Epochs(numbers.clone());
+                let others = (self.busy.pages.owed)
+                    .extract_if(sessions[0].., |session, owed| *owed == page && self.host.has_room(*session));
+                let count = if bytes > SMALL_PAGE_BYTES { (SHARERS - 1).min(affordable as usize) } else { 0 };
+                sessions.extend(others.take(count).map(|(session, _)| session));
+                let mut replies = self.notices_for(numbers);
+                replies.push(EpochReply::Epochs { epochs, newest });
+                self.host.reply_to_all(sessions, self.id, replies);
             }
             return bytes;
         }
@@ -168,13 +183,18 @@ impl<H: Host> Group<'_, H> {
         };
         let bytes = checkpoint.value.welcome.len() as u64;
         if fits(bytes) {
-            self.tell_trimmed(session, None, Some(Box::new(checkpoint.into())));
+            self.tell_trimmed(sessions[0], None, Some(Box::new(checkpoint.into())));
         }
         bytes
     }
 }
 
-fn size(epochs: &[Epoch]) -> u64 {
+/// Those who ask meanwhile share the next one.
+pub fn time_to_send(bytes: u64) -> Duration {
+    Duration::from_micros(bytes * 1_000_000 / GROUP_BYTES_PER_S)
+}
+
+pub fn size(epochs: &[Epoch]) -> u64 {
     epochs.iter().map(|epoch| epoch.value.size() + CERTIFICATE_BYTES).sum::<usize>() as u64
 }
 

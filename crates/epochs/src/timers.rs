@@ -62,5 +62,7 @@ pub const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
 pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
 /// Pages of epochs are this far ahead of their rate: the next must wait.
 pub const PAGES_BURST: Duration = Duration::from_secs(1);
+/// After a large epoch was sent to a subscriber: one that asks for it is sent it again.
+pub const UNDER_WAY: Duration = Duration::from_millis(2500);
 /// A group gets its next page, however busy the node is.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);

@@ -10,6 +10,7 @@ use tessellate_wire::{Features, NodeId, Refusal, Topic};
 
 use super::Gateway;
 use super::backlogs::HARMLESS_BYTES;
+use super::pages::is_epoch;
 use super::sessions::Stage;
 use crate::SessionId;
 use crate::context::Context;
@@ -91,6 +92,9 @@ impl Gateway {
             Down::Congested(busy) => self.uplinks.handle_congested(from, busy),
             Down::Unknown(_) => cx.counters.unknown_messages += 1,
             Down::Brake(is_on) => self.brake.set(from, is_on),
+            Down::Page { sessions, message } if is_epoch(&message) => {
+                self.epochs.push(from, sessions, message)
+            }
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
             Down::Bridged { sessions, message } => self.pass_on_bridged(cx, from, &sessions, &message),
             Down::FanOut { topic, pace, author, message, for_author } => {

@@ -84,6 +84,8 @@ pub struct Gateway {
     lobby: Lobby,
     brake: Brake,
     pages: Pages,
+    /// Apart from backfill, which edits do not wait for.
+    epochs: Pages,
     /// Of requests whose last part has yet to come.
     unfinished_bytes: usize,
     /// The sessions together have too much to read.
@@ -175,7 +177,8 @@ impl Gateway {
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        let backlog = (!self.lobby.is_empty() || !self.pages.is_empty()).then_some(now);
+        let has_bulk = !self.pages.is_empty() || !self.epochs.is_empty() || self.sessions.has_bulk();
+        let backlog = (!self.lobby.is_empty() || has_bulk).then_some(now);
         let braked = self.brake.deadline(now, |id| self.sessions.owners_of(id));
         [backlog, braked, self.sessions.deadline(), self.pulses.deadline()].into_iter().flatten().min()
     }

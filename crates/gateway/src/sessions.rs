@@ -29,6 +29,7 @@ use super::timers::{LAZY_WAIT, READING_MEMORY};
 use crate::SessionId;
 use crate::blocked::Blocked;
 use crate::context::Context;
+use crate::scheduler::{Class, MESSAGE_BYTES};
 
 const FULL_FRAME_BYTES: usize = 64 * 1024;
 /// A session with this many messages for one write gets the rest copied as they come, which is cheaper than sharing.
@@ -42,6 +43,8 @@ pub struct Sessions {
     ready: Vec<SessionId>,
     spaced: BinaryHeap<Reverse<(Time, SessionId)>>,
     lazy: VecDeque<(Time, SessionId)>,
+    /// Those whose link has room for bulk. They take turns as far as the node has time.
+    bulky: VecDeque<SessionId>,
     /// Where messages that share a write are put together. It is used again once the driver has sent them.
     joined: BytesMut,
     /// Queued since the sessions' backlogs were last added up.
@@ -73,6 +76,7 @@ pub struct Session {
     line: Line,
     pub stage: Stage,
     pub heard_at: Time,
+    is_bulky: bool,
     /// At most so much of what it has yet to read is answers.
     pub answered_bytes: usize,
     /// Of the newest federation that the device has.
@@ -237,7 +241,8 @@ impl Sessions {
     /// Writes out what is buffered, then forgets the session.
     pub fn remove(&mut self, cx: &mut Context, id: SessionId) -> Option<Session> {
         let mut session = self.open.remove(id)?;
-        write(cx, id, &mut session, &mut self.joined);
+        write_queued(cx, id, &mut session, &mut self.joined);
+        write_bulk(cx, id, &mut session);
         Some(session)
     }
 
@@ -302,8 +307,7 @@ impl Sessions {
             Pace::Lazy => now + LAZY_WAIT,
         };
         if session.queued_bytes >= FULL_FRAME_BYTES {
-            write(cx, id, session, &mut self.joined);
-            self.spaced.extend(session.due.map(|due| Reverse((due, id))));
+            write(cx, id, session, &mut self.joined, &mut self.bulky);
         } else if session.due.is_none_or(|earlier| due < earlier) {
             session.due = Some(due);
             match pace {
@@ -349,10 +353,22 @@ impl Sessions {
             if let Some(session) =
                 self.open.get_mut(id).filter(|session| session.due.is_some_and(|due| due <= now))
             {
-                write(cx, id, session, &mut self.joined);
-                self.spaced.extend(session.due.map(|due| Reverse((due, id))));
+                write(cx, id, session, &mut self.joined, &mut self.bulky);
             }
         }
+        while let Some(id) = self.bulky.pop_front_if(|_| cx.scheduler.has_credit(Class::Parts)) {
+            let Some(session) = self.open.get_mut(id) else { continue };
+            session.is_bulky = false;
+            // Bulk must not overtake what was queued before it.
+            write_queued(cx, id, session, &mut self.joined);
+            let bytes = write_bulk(cx, id, session);
+            cx.scheduler.charge(Class::Parts, if bytes > 0 { MESSAGE_BYTES + bytes } else { 0 });
+            self.spaced.extend(session.due.map(|due| Reverse((due, id))));
+        }
+    }
+
+    pub fn has_bulk(&self) -> bool {
+        !self.bulky.is_empty()
     }
 
     /// Lazy writes wait for a turn that something else causes, at most a tick.
@@ -371,11 +387,28 @@ fn kind_of(message: &[u8]) -> Option<usize> {
     }
 }
 
-/// The session stays due if more bulk can follow in a moment.
-fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
+fn write(
+    cx: &mut Context,
+    id: SessionId,
+    session: &mut Session,
+    joined: &mut BytesMut,
+    bulky: &mut VecDeque<SessionId>,
+) {
     write_queued(cx, id, session, joined);
-    session.unwritten += session.parts.as_mut().map_or(0, |parts| parts.write_bulk(cx, id));
+    session.due = None;
+    if session.parts.as_ref().is_some_and(|parts| !parts.sender.is_drained())
+        && !std::mem::replace(&mut session.is_bulky, true)
+    {
+        bulky.push_back(id);
+    }
+}
+
+/// Returns how much that was. The session stays due if more can follow in a moment.
+fn write_bulk(cx: &mut Context, id: SessionId, session: &mut Session) -> usize {
+    let bytes = session.parts.as_mut().map_or(0, |parts| parts.write_bulk(cx, id));
+    session.unwritten += bytes;
     session.due = session.parts.as_ref().and_then(|parts| parts.sender.deadline());
+    bytes
 }
 
 fn write_queued(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {

@@ -38,6 +38,8 @@ pub enum Class {
     /// Reading pages for devices, and writing them to sockets.
     Backfill,
     Pages,
+    /// Writing large messages, such as an epoch that thousands of devices get at once.
+    Parts,
     /// Repair: deciding what to pull, answering peers, and storing their answers.
     Asking,
     Answering,
@@ -46,7 +48,7 @@ pub enum Class {
 
 const CLASSES: usize = Class::Storing as usize + 1;
 /// In the order of [`Class`].
-const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 12, 4, 2, 1, 2, 2, 4];
+const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 12, 4, 2, 1, 4, 2, 2, 4];
 
 pub struct Scheduler {
     usual_quantum: usize,

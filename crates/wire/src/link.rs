@@ -29,7 +29,7 @@ pub enum Up {
     Closed {
         session: u64,
     },
-    /// Makes room for this much more of [`Down::Page`], counted once for each session.
+    /// Makes room for this much more backfill in [`Down::Page`], counted once for each session.
     PassedOn {
         bytes: u64,
     },
@@ -89,7 +89,7 @@ pub enum Down {
         session: u64,
         topic: Topic,
     },
-    /// Backfill that all these sessions asked for. Other messages may overtake it.
+    /// Backfill that all these sessions asked for, or else epochs. Other messages may overtake it.
     Page {
         sessions: Vec<u64>,
         message: Bytes,

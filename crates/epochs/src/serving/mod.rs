@@ -2,6 +2,7 @@
 
 mod release;
 mod scarce;
+mod under_way;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,15 +13,14 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_CARRIED_EPOCHS;
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
+use self::under_way::UnderWay;
 use super::busy::Group;
 use super::horizon::is_unseated;
 use super::job::is_complete;
+use super::pages::{SHARERS, time_to_send};
 use super::rows::{self, SeatRow};
 use super::{Caller, Host};
 use crate::timers::{NOTICE_INTERVAL, POLL};
-
-/// A large group's Welcome is megabytes, and thousands may be owed it at once.
-const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
 
 pub struct Audience {
     /// Devices may be sent the epochs below this one.
@@ -47,6 +47,7 @@ pub struct Audience {
     askers: BTreeMap<u64, u64>,
     /// Devices whose intents the unannounced epochs decide.
     authors: Set<DeviceId>,
+    pub under_way: UnderWay,
 }
 
 struct Withheld {
@@ -74,6 +75,7 @@ impl Audience {
             notices_resume_at: Time::default(),
             askers: BTreeMap::new(),
             authors: Set::default(),
+            under_way: UnderWay::default(),
         }
     }
 
@@ -144,6 +146,9 @@ impl<H: Host> Group<'_, H> {
                 let end = self.seat(caller, leaf)?.1.readable_epochs();
                 if from >= end {
                     return Err(self.not_member());
+                }
+                if leaf.is_none() && self.audience.under_way.has(session, from, self.now) {
+                    return Ok(());
                 }
                 if from < self.slot() {
                     self.follow(session, from, end);
@@ -259,13 +264,14 @@ impl<H: Host> Group<'_, H> {
         };
         let seating = Box::new(Seating::from(epoch));
         let size = seating.header.len() + seating.welcome.len();
-        let sessions: Vec<u64> =
-            owed.take(WELCOME_BYTES_PER_MS.div_ceil(size)).map(|(_, session)| session).collect();
-        let spent = Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
-        self.audience.welcomes_resume_at = self.now + spent;
-        for session in sessions {
-            self.tell_scarce(session);
-            self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: announced - 1 });
-        }
+        // A large group's Welcome is megabytes, and thousands may be owed it at once.
+        let sessions: Vec<u64> = owed.take(SHARERS).map(|(_, session)| session).collect();
+        self.audience.welcomes_resume_at = self.now + time_to_send(size as u64);
+        sessions.iter().for_each(|session| self.tell_scarce(*session));
+        self.host.reply_to_all(
+            &sessions,
+            self.id,
+            vec![EpochReply::Welcome { seating, newest: announced - 1 }],
+        );
     }
 }

@@ -14,6 +14,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{DeviceId, RelayId, Set};
 
 use super::{Group, Host, Withheld};
+use crate::pages::{SMALL_PAGE_BYTES, size};
 use crate::rows::{self, SeatRow, Welcomes};
 use crate::timers::{ASK_AGAIN_AFTER, LONGEST_WITHHOLDING, POLL, WITHHOLDING};
 
@@ -148,8 +149,12 @@ impl<H: Host> Group<'_, H> {
         }
         self.tend_pages();
         let authors = std::mem::take(&mut self.audience.authors);
+        self.busy.audience.under_way.keep_only(&live, self.now);
         if !live.is_empty() {
             let epochs = rows::epochs(self.host.store(), self.id, first..announced, Welcomes::Without);
+            if size(&epochs) > SMALL_PAGE_BYTES {
+                self.busy.audience.under_way.add(first..first + epochs.len() as u64, live.clone(), self.now);
+            }
             let mut replies = self.notices_for(first..announced);
             replies.push(EpochReply::Epochs { epochs, newest });
             if live.len() >= CROWD {
@@ -157,9 +162,12 @@ impl<H: Host> Group<'_, H> {
                 let committer = self.turns.session();
                 let authors =
                     authors.map(|(caller, _)| caller.session).filter(|session| Some(*session) != committer);
-                let waiting = committer.into_iter().chain(authors).filter(|session| live.contains(session));
-                for session in waiting.take(live.len() / 2) {
-                    replies.iter().for_each(|reply| self.reply(session, reply.clone()));
+                let mut authors: Vec<u64> =
+                    authors.filter(|session| live.contains(session)).take(live.len() / 2).collect();
+                authors.sort_unstable();
+                let committer = Vec::from_iter(committer.filter(|session| live.contains(session)));
+                for sessions in [committer, authors].iter().filter(|sessions| !sessions.is_empty()) {
+                    self.host.reply_to_all(sessions, self.id, replies.clone());
                 }
             }
             replies.into_iter().for_each(|reply| self.host.broadcast(self.id, Interest::Live, reply));

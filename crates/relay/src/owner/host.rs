@@ -10,7 +10,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{
-    Clock, DeviceId, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic,
+    Clock, DeviceId, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic, encode,
 };
 
 use super::durable::WhenSynced;
@@ -195,6 +195,11 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply) {
         self.audiences.links.reply(session, Pace::Now, &ToDevice::Epoch { group, reply });
+    }
+
+    fn reply_to_all(&mut self, sessions: &[u64], group: GroupId, replies: Vec<EpochReply>) {
+        let encoded = replies.into_iter().map(|reply| encode(&ToDevice::Epoch { group, reply }));
+        self.audiences.links.reply_to_all(sessions, &encoded.collect::<Vec<_>>().concat().into());
     }
 
     fn is_connected(&self, session: u64) -> bool {

@@ -4,10 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, Message, World, ms, relay};
+use tessellate_sim::{Dev, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::GroupId;
+use tessellate_wire::codec::size_of;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
+use tessellate_wire::peer::PeerMessage;
 
 use crate::support::{Membership, epoch_request, seconds};
 
@@ -68,6 +70,52 @@ fn sixty_proposers_share_a_few_commits() {
 #[test]
 fn three_hundred_proposers_share_a_few_commits() {
     assert_few_commits(&mut World::new(5), 100);
+}
+
+/// Receipts tell the writers of each epoch while it is on its way to them.
+#[test]
+fn a_large_epoch_reaches_each_writer_once_and_crosses_to_each_gateway_a_few_times() {
+    let mut world = World::with(Setup { gateways: [3; 5], ..Setup::new(1) });
+    let [owner] = world.add_users();
+    let (group, writers, arriving) = (world.group_of(owner, &[]), world.add_many(100), world.add_many(100));
+    world.commit(owner, group, world.adding(&writers));
+    world.assert_members(group, &[&[owner], &writers[..]].concat());
+    writers.iter().for_each(|writer| world.open(*writer, group));
+    writers.iter().for_each(|writer| world.narrow(*writer, 2_000, 8_000));
+    world.run_for(seconds(3));
+
+    let (epoch_bytes, places) =
+        (Rc::new(Cell::new(0)), Vec::from_iter(writers.iter().map(|it| (*it).into())));
+    let noted = epoch_bytes.clone();
+    world.watch(move |packet| {
+        if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
+            noted.set(value.header.len() + value.body.len());
+        }
+    });
+    let to_writers = world.meter(move |packet| match &packet.message {
+        Message::ToDevice(message @ (ToDevice::Part(_) | ToDevice::Epoch { .. }))
+            if places.contains(&packet.to) =>
+        {
+            size_of(message)
+        }
+        _ => 0,
+    });
+    let to_gateways = world.meter(|packet: &Packet| match &packet.message {
+        Message::Peer(PeerMessage::Down(frame)) => {
+            Some(size_of(frame)).filter(|it| *it > 16 << 10).unwrap_or(0)
+        }
+        _ => 0,
+    });
+    let change = world.change(owner, group, world.adding(&arriving));
+    for (nth, writer) in writers.iter().cycle().take(300).enumerate() {
+        world.set(*writer, group, "key", &nth.to_string());
+        world.run_for(ms(10));
+    }
+    world.await_outcome(owner, change).unwrap();
+    world.assert_members(group, &[&[owner], &writers[..], &arriving].concat());
+    let [each, crossings] =
+        [to_writers.get() / 100, to_gateways.get()].map(|it| it as f64 / epoch_bytes.get() as f64);
+    assert!(each < 0.0, "{each} copies for each writer, and {crossings} to gateways, of {epoch_bytes:?}");
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Sender {
     /// Queues an encoded message that others may overtake. Those of one topic keep their order.
     pub fn push(&mut self, topic: Option<Topic>, message: Bytes, now: Time) {
         self.window.forget_if_stale(now);
-        if self.waiting.is_empty() && self.begun.is_empty() {
+        if self.is_drained() {
             self.window.begin_transfer();
         }
         self.waiting.push_back(Bulk { topic, rest: message, owed: 0 });
@@ -185,9 +185,14 @@ impl Sender {
         self.window.is_backed_up()
     }
 
+    /// Whether no bulk is left to send or to discard.
+    pub fn is_drained(&self) -> bool {
+        self.waiting.is_empty() && self.begun.is_empty()
+    }
+
     /// Whether a new sender would do just the same.
     pub fn is_idle(&self, now: Time) -> bool {
-        self.waiting.is_empty() && self.begun.is_empty() && self.window.is_stale(now)
+        self.is_drained() && self.window.is_stale(now)
     }
 
     /// The waiting message that it begins, if any, and its size.

@@ -183,6 +183,21 @@ impl Downlinks {
         self.send(LinkNumber::of(session), Down::Reply { session: name_of(session), pace, message });
     }
 
+    /// One copy of a group's epochs for each gateway, which writes it to the sessions as it has time.
+    pub fn reply_to_all(&mut self, sessions: &[u64], message: &Bytes) {
+        for sessions in sessions.chunk_by(|one, next| LinkNumber::of(*one) == LinkNumber::of(*next)) {
+            if let [session] = sessions {
+                self.reply_encoded(*session, Pace::Now, message.clone());
+            } else {
+                let names = sessions.iter().copied().map(name_of).collect();
+                self.send(
+                    LinkNumber::of(sessions[0]),
+                    Down::Page { sessions: names, message: message.clone() },
+                );
+            }
+        }
+    }
+
     /// `None` for the gateway in this process.
     pub fn gateway_of(&self, session: u64) -> Option<NodeId> {
         self.links.get(&LinkNumber::of(session)).map(|(gateway, _)| *gateway)
