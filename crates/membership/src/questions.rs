@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_group::{Roster, SeatKind, WriteRight};
+use tessellate_group::{Role, Roster, SeatKind, WriteRight};
 use tessellate_wire::{DeviceId, GroupId, UserId};
 
 use super::group::Group;
@@ -91,6 +91,12 @@ impl Membership {
     /// The user of a device that is in the group, or ever could write to it.
     pub fn user_of(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<UserId> {
         self.roster(host, group)?.user_of(device)
+    }
+
+    /// That of its user, if it is a member's device.
+    pub fn role_of(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<Role> {
+        let roster = self.roster(host, group)?;
+        roster.role(roster.seat(device).filter(|seat| seat.kind == SeatKind::Device)?.user)
     }
 
     /// The epoch since which this user has been a member.

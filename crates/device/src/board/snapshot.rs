@@ -77,8 +77,7 @@ pub(crate) fn can_present<S: Store>(context: &Context<S>) -> bool {
 }
 
 pub(super) fn is_admin<S: Store>(core: &mut Core<S>, board: BoardId, device: DeviceId) -> bool {
-    let members = core.membership.members(&mut core.context, board.group);
-    members.iter().any(|member| member.role == Role::Admin && member.devices.contains(&device))
+    core.membership.role_of(&mut core.context, board.group, device) == Some(Role::Admin)
 }
 
 impl Purpose {

@@ -143,11 +143,12 @@ impl<H: Host> Group<'_, H> {
                     }
                     return Ok(());
                 }
+                let is_under_way = leaf.is_none() && self.audience.under_way.has(session, from, self.now);
                 let end = self.seat(caller, leaf)?.1.readable_epochs();
                 if from >= end {
                     return Err(self.not_member());
                 }
-                if leaf.is_none() && self.audience.under_way.has(session, from, self.now) {
+                if is_under_way {
                     return Ok(());
                 }
                 if from < self.slot() {

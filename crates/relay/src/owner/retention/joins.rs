@@ -224,6 +224,12 @@ impl<S: Store> Owner<S> {
         Some(epochs)
     }
 
+    /// A device that was seated before this epoch is under no embargo, and passes the checks for newcomers.
+    pub(in crate::owner) fn first_newcomers_epoch(&self, group: GroupId) -> Option<u64> {
+        let joined = self.stored_joins(group).map(|joins| *joins.epochs.start());
+        joined.into_iter().chain(self.shared.embargoes(group).oldest()).min()
+    }
+
     fn stored_joins(&self, group: GroupId) -> Option<Joins> {
         let joins: Joins = Table::Joins.get(&self.shared.store, &group.0)?;
         Some(match joins.boot == self.feed.boot() {

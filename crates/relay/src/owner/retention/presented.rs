@@ -12,7 +12,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
 use tessellate_wire::release::Features;
-use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Map, Set, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Map, Topic, UserId};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshots::MAX_NOTICES_FROM_PEER;
@@ -174,23 +174,47 @@ impl<S: Store> Shared<S> {
         spent
     }
 
-    /// For each presented snapshot, the other writing users that have joined before it, if there are any. Later users only
-    /// repeat what it says, so it takes one of these to confirm a snapshot.
-    pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Vec<Set<UserId>> {
-        let latest = self.before_embargoes(board, u64::MAX);
-        let of_one = |&(presenter, epoch): &(DeviceId, u64)| {
-            let mut earlier = writers_joinings(roster);
-            earlier.retain(|user, joined| {
-                *joined <= epoch.min(latest) && Some(*user) != roster.user_of(presenter)
-            });
-            Set::from_iter(earlier.into_keys())
-        };
-        self.history(board).presenters.iter().map(of_one).filter(|users| !users.is_empty()).collect()
+    pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Checkers {
+        if self.history(board).presenters.is_empty() {
+            return Checkers::default();
+        }
+        let (latest, joinings) = (self.before_embargoes(board, u64::MAX), writers_joinings(roster));
+        let presenters = self.history(board).presenters.iter();
+        let mut presenters =
+            Vec::from_iter(presenters.map(|&(device, epoch)| (roster.user_of(device), epoch.min(latest))));
+        presenters.retain(|one| joinings.iter().any(|(user, joined)| can_check(*user, *joined, *one)));
+        Checkers { joinings, presenters }
     }
 }
 
+/// For each presented snapshot, the other writing users that have joined before it, if there are any. Later users only
+/// repeat what it says, so it takes one of these to confirm a snapshot.
+#[derive(Default)]
+pub(super) struct Checkers {
+    joinings: Map<UserId, u64>,
+    /// Each with the last epoch whose newcomers can check its snapshot.
+    presenters: Vec<(Option<UserId>, u64)>,
+}
+
+impl Checkers {
+    pub fn is_empty(&self) -> bool {
+        self.presenters.is_empty()
+    }
+
+    /// Whether each snapshot has a checker among these.
+    pub fn are_among(&self, users: [Option<UserId>; 2]) -> bool {
+        let users = users.map(|user| Some((user?, *self.joinings.get(&user?)?)));
+        let has_one = |one| users.iter().flatten().any(|(user, joined)| can_check(*user, *joined, one));
+        self.presenters.iter().copied().all(has_one)
+    }
+}
+
+fn can_check(user: UserId, joined: u64, (presenter, epoch): (Option<UserId>, u64)) -> bool {
+    joined <= epoch && Some(user) != presenter
+}
+
 /// The epoch since which each user that has a writing device has been a member.
-pub(super) fn writers_joinings(roster: &Roster) -> Map<UserId, u64> {
+fn writers_joinings(roster: &Roster) -> Map<UserId, u64> {
     let joined = roster.joinings();
     roster.regular_writers().filter_map(|(_, seat)| Some((seat.user, *joined.get(&seat.user)?))).collect()
 }

@@ -134,8 +134,7 @@ impl<S: Store> Shared<S> {
         move |device| {
             shared.as_ref().is_none_or(|roster| {
                 let pair = [author, device].map(|signer| roster.user_of(signer));
-                pair[0] != pair[1]
-                    && checkers.iter().all(|users| pair.iter().flatten().any(|user| users.contains(user)))
+                pair[0] != pair[1] && checkers.are_among(pair)
             })
         }
     }

@@ -180,7 +180,8 @@ impl<S: Store> Owner<S> {
             return;
         }
         let cursor = starts.iter().map(|&(log, position)| (log, Head { position, ..Head::START })).collect();
-        due.retain(|(.., caller)| self.may_be_bridged(*caller, board, &cursor));
+        let newcomers = self.first_newcomers_epoch(board.group);
+        due.retain(|(.., caller)| self.may_be_bridged(*caller, board, &cursor, newcomers));
         let Some(epoch) = self.shared.group(board.group).epoch().filter(|_| !due.is_empty()) else { return };
         // What any member may not have, such as deleted content, is left to the session.
         let hidden = self.shared.trimmed_since(u64::MAX, board);
@@ -206,11 +207,22 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Whether a fetch from there would be answered now.
-    fn may_be_bridged(&mut self, caller: Caller, board: BoardId, cursor: &Heads) -> bool {
+    /// Whether a fetch from there would be answered now. Most viewers were seated before `newcomers`.
+    fn may_be_bridged(
+        &mut self,
+        caller: Caller,
+        board: BoardId,
+        cursor: &Heads,
+        newcomers: Option<u64>,
+    ) -> bool {
         let topic = Topic::Board(board);
+        let is_newcomer = newcomers.is_some_and(|first| {
+            self.shared.with_epochs(|epochs, host| epochs.seated_in(host, board.group, caller.device))
+                >= Some(first)
+        });
         self.check_owned(topic).and_then(|()| self.check_reader(caller, topic)).is_ok()
-            && self.shared.embargoed_user(caller.device, board).is_none()
-            && self.check_newcomers_fetch(caller.device, topic, cursor).is_ok()
+            && (!is_newcomer
+                || self.shared.embargoed_user(caller.device, board).is_none()
+                    && self.check_newcomers_fetch(caller.device, topic, cursor).is_ok())
     }
 }
