@@ -115,7 +115,9 @@ fn a_large_epoch_reaches_each_writer_once_and_crosses_to_each_gateway_a_few_time
     world.assert_members(group, &[&[owner], &writers[..], &arriving].concat());
     let [each, crossings] =
         [to_writers.get() / 100, to_gateways.get()].map(|it| it as f64 / epoch_bytes.get() as f64);
-    assert!(each < 0.0, "{each} copies for each writer, and {crossings} to gateways, of {epoch_bytes:?}");
+    assert!((1.0..1.1).contains(&each), "{each} copies for each writer");
+    // The newcomers' Welcomes count too, and each is larger than the epoch.
+    assert!(crossings < 75.0, "{crossings} epochs' worth has crossed to gateways");
 }
 
 #[test]
