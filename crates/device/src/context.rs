@@ -320,8 +320,8 @@ impl<S: Store> Host for Context<S> {
         may_share_first && wish < waiting.start
     }
 
-    fn foresee_embargo(&mut self, group: GroupId, place: Option<u32>) {
-        Context::foresee_embargo(self, group, place)
+    fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool) {
+        Context::foresee_embargo(self, group, has_rivals)
     }
 
     fn owe_lift(&mut self, group: GroupId, wish: u64, user: Unlifted, rank: u32) {

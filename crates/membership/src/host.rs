@@ -71,8 +71,8 @@ pub trait Host {
     /// Whether relays keep all deleted content from whoever this wish lets in. If not,
     /// [`super::Membership::resume_wishes`] follows.
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
-    /// An add may go ahead under an embargo. If other admins' may too, `place` is the user's among them.
-    fn foresee_embargo(&mut self, group: GroupId, place: Option<u32>);
+    /// An add may go ahead under an embargo. `has_rivals` says that other admins' may too.
+    fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool);
     /// This wish's add has done so, after `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
     fn owe_lift(&mut self, group: GroupId, wish: u64, user: super::Unlifted, rank: u32);
     /// The users whose embargoes the device is lifting.

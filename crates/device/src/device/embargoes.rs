@@ -4,7 +4,6 @@
 //! lift, so that an app which awaits it can then be closed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::lift::Lift;
@@ -25,8 +24,8 @@ use crate::{Document, Store};
 const BOARDS_PER_LIFT: usize = 32;
 /// A liar could otherwise have the device open, and store, any number of made-up boards.
 const MAX_UNKNOWN_BOARDS: usize = 64;
-/// Sharers that are further down the order share their turns.
-const OWN_TURNS: u32 = 5;
+/// Sharers that are further down the order wait no longer.
+const LAST_TURN: u32 = 5;
 
 #[derive(Default)]
 pub(crate) struct Embargoes {
@@ -89,16 +88,10 @@ impl Embargoes {
     }
 }
 
-/// The later turns are short, and each is for twice as many. When all is slow, a crowd that shared one would make a
-/// snapshot each.
-fn wait_of(rank: u32) -> Duration {
-    SHARERS_TURN * rank.min(OWN_TURNS) + SHARERS_TURN / 2 * (rank.saturating_sub(OWN_TURNS) + 1).ilog2()
-}
-
 impl<S: Store> Context<S> {
-    /// An add may go ahead under an embargo. With a `place` among rivals, its commit will show whose turn it is to renew.
-    pub(crate) fn foresee_embargo(&mut self, group: GroupId, place: Option<u32>) {
-        let turn = self.now() + wait_of(place.map_or(0, |place| place.max(OWN_TURNS)));
+    /// An add may go ahead under an embargo. With `has_rivals`, its commit will show whose turn it is to renew.
+    pub(crate) fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool) {
+        let turn = self.now() + SHARERS_TURN * if has_rivals { LAST_TURN } else { 0 };
         self.embargoes.by_group.entry(group).or_default().turn.get_or_insert(turn);
     }
 
@@ -108,7 +101,7 @@ impl<S: Store> Context<S> {
     }
 
     fn owe(&mut self, group: GroupId, wish: u64, owed: Owed, rank: u32) {
-        let turn = self.now() + wait_of(rank);
+        let turn = self.now() + SHARERS_TURN * rank.min(LAST_TURN);
         self.rows.put(Table::Unlifted.of(&(group, wish)), &owed);
         let lifting = self.embargoes.by_group.entry(group).or_default();
         lifting.turn = Some(lifting.turn.map_or(turn, |earlier| earlier.min(turn)));

@@ -162,16 +162,8 @@ impl Group {
     }
 
     pub(super) fn has_many_admins(&self) -> bool {
-        self.admins().count() > FEW_ADMINS
-    }
-
-    pub(super) fn place_among_many_admins(&self, user: UserId) -> Option<u32> {
-        self.has_many_admins().then(|| self.admins().filter(|other| *other < user).count() as u32)
-    }
-
-    fn admins(&self) -> impl Iterator<Item = UserId> {
         let users = self.replica.iter().flat_map(|replica| replica.member.roster().users());
-        users.filter(|(_, role)| *role == Role::Admin).map(|(user, _)| user)
+        users.filter(|(_, role)| *role == Role::Admin).count() > FEW_ADMINS
     }
 
     /// Call it before the wish's part ends.

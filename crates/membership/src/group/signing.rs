@@ -49,7 +49,7 @@ impl Group {
         // Its snapshot may take long, and an older link must not stay open for that.
         let mut is_link_waiting = false;
         let (mut overtaken, mut embargoed): (Vec<u64>, Set<u64>) = Default::default();
-        let (owed, mut place, mut has_residue, mut is_heeded) =
+        let (owed, mut has_rivals, mut has_residue, mut is_heeded) =
             (context.host.awaiting_lifts(self.id()), None, None, None);
         let is_posting_lift = context.changes.is_posting_to(Topic::Lifts(self.id()));
         let roster = self.replica.as_ref().map(|replica| replica.member.roster());
@@ -128,9 +128,7 @@ impl Group {
                 {
                     context.host.foresee_embargo(
                         self.id(),
-                        *place.get_or_insert_with(|| {
-                            self.place_among_many_admins(context.account.identity().user())
-                        }),
+                        *has_rivals.get_or_insert_with(|| self.has_many_admins()),
                     );
                     embargoed.insert(*id);
                     return self.embargo_at(user).is_some_and(|at| context.host.clock().now < at)
