@@ -33,7 +33,7 @@ The bursting team's worker used 230 core-seconds in 15 s, or 110 ms for each dev
 
 | | Change |
 |---|---|
-| 1 | Later turns come a second apart, each for twice as many sharers. |
+| 1 | Nothing. See the options that lost. |
 | 2 | The joinings are listed once, and a device looks up one seat. |
 | 3 | For 2.5 s an owner ignores a request for a large epoch that it has sent to that subscription. Up to 16 sessions share each other large page or Welcome, which crosses to their gateway once. A group's pages cross at 16 MiB/s at most. |
 | 4 | Bulk is written under a class of the scheduler, with sessions in rotation. |
@@ -41,12 +41,13 @@ The bursting team's worker used 230 core-seconds in 15 s, or 110 ms for each dev
 
 ## Options that lost
 
-None of these was built.
+Only the first was built.
 
 | Option | Why not |
 |---|---|
+| [Sharers' later turns](what-a-burst-costs-its-cell/spread-turns.patch) a second apart, each for twice as many | Relays asked for 1,620 and 2,076 endorsements with it, and 1,584 without. Hardly any snapshot came in the first 11 s, not even the first sharer's, so the later turns had passed too. Turns by the clock cannot help while every device is that slow. A relay would have to hand them out. |
 | Answer the repeated request with an empty page | The device then asks again after 250 ms, and leaves its relay after three such answers. |
 | The device waits while its gateway says that something large is queued | That word and the request cross, and devices of 0.7 would go on asking. |
 | A new message between owner and gateway for a shared answer | An owner does not know its gateways' releases. The message for shared backfill does the same, and a gateway of 0.7 passes it on as bulk. |
-| An equal step between all sharers' turns | At 250 ms, a lone sharer that is hundredth would wait 34 s. It now waits 16. |
+| An equal step between all sharers' turns | At 250 ms, a lone sharer that is hundredth would wait 34 s in place of 10. |
 | Writers keep the old key for a moment after an epoch that removes nobody | Edits still queue behind the epoch on each viewer's line. |
