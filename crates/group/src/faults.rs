@@ -1,11 +1,11 @@
 //! What a faulty committer can do without relays noticing.
 
 use tessellate_wire::crypto::Seed;
-use tessellate_wire::{decode, encode};
+use tessellate_wire::{GroupId, Rng, SecretKey, decode, encode};
 
 pub use crate::mls::{agrees_with, mls_verifies};
 use crate::value::{Body, Welcome, part_hash};
-use crate::{EpochValue, Error, Identity, Keyring, PackageKind};
+use crate::{Action, EpochValue, Error, Identity, Intent, KeyPackage, Keyring, Member, PackageKind, Role};
 
 impl EpochValue {
     /// The same epoch with a commit that relays accept and that locks out every earlier member.
@@ -28,6 +28,17 @@ impl EpochValue {
         let welcome = Welcome { group_info: other.sent_welcome()?.group_info, ..self.sent_welcome()? };
         let welcome = Some(encode(&welcome).into());
         Ok(EpochValue { body: other.body.clone(), welcome, ..self.clone() }.signed_again(committer))
+    }
+
+    /// What relays can make alone: an epoch 1 of a group of their own that seats the package, under another's id.
+    pub fn made_up(group: GroupId, package: &KeyPackage, rng: &mut Rng) -> Result<EpochValue, Error> {
+        let (forger, _) = Identity::derive(&SecretKey::generate(rng), PackageKind::LastResort);
+        let (mut member, genesis) = Member::create(&forger, Vec::new(), 0, rng)?;
+        let (user, packages) = (package.credential.user, vec![package.clone()]);
+        let add = Action::Add { user, role: Role::Editor, packages, revocations: Vec::new() };
+        let mut value = member.propose(&[Intent::sign(&forger, genesis.group(), 0, add, rng)], 0, rng)?;
+        value.header.group = group;
+        Ok(value.signed_again(&forger))
     }
 
     /// Signs whatever parts the value has now.
@@ -64,11 +75,10 @@ mod tests {
     use ed25519_dalek::{Signer, SigningKey};
     use mls_rs::mls_rs_codec::MlsEncode;
     use rand::SeedableRng;
-    use tessellate_wire::{Rng, SecretKey};
 
     use super::*;
+    use crate::Observer;
     use crate::mls::{Keyed, TreeChanges};
-    use crate::{Action, Intent, Keyring, Member, Observer, PackageKind, Role};
 
     /// A group of two, and its founder's proposal to remove the other member and add a third.
     fn proposal() -> (Identity, Observer, EpochValue) {

@@ -2,15 +2,21 @@
 //!
 //! A link is a seat in the group whose private keys derive from the link's secret. Its holder can
 //! follow the epochs as that seat and commit its own `Join`, so no member need be online.
+//!
+//! Relays could make up a Welcome for that seat. So half of the secret is random, and the rest *binds* it to a content
+//! key of the group: a mark, which tells it from the wholly random secrets of earlier releases, and a hash of the key.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
-use tessellate_wire::{DeviceId, GroupId, Malformed, Rng, SecretKey};
+use tessellate_wire::{DeviceId, GroupId, Hash, Malformed, Rng, SecretKey};
 
-use crate::{Action, Identity, Keyring, PackageKind, Role};
+use crate::{Action, ContentKey, Identity, Keyring, Member, PackageKind, Role};
+
+const RANDOM_BYTES: usize = 16;
+const MARK_END: usize = RANDOM_BYTES + 6;
 
 /// A secret. Its text form is `GROUP.SECRET`, in hexadecimal.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -42,16 +48,38 @@ impl LinkTerms {
 }
 
 impl InviteLink {
-    /// The link works once the action is committed.
+    /// The link works once the action is committed. It is bound to the maker's last key, if that holds any.
+    pub fn create_by(maker: &Member, role: Role, rng: &mut Rng) -> (InviteLink, Action) {
+        let (group, random) = (maker.roster().group(), Seed(random_bytes(rng)));
+        let secret = maker.last_key().map_or(random, |(_, key)| bound(random, Some(key)));
+        InviteLink { group, secret: secret.into() }.with_action(role, None)
+    }
+
+    /// One that is bound to no key, as earlier releases made them.
     pub fn create(
         group: GroupId,
         role: Role,
         expires_unix_s: Option<u64>,
         rng: &mut Rng,
     ) -> (InviteLink, Action) {
-        let link = InviteLink { group, secret: Seed(random_bytes(rng)).into() };
-        let package = link.seat().1.last_resort().clone();
-        (link, Action::CreateInvite { package, role, expires_unix_s })
+        InviteLink { group, secret: Seed(random_bytes(rng)).into() }.with_action(role, expires_unix_s)
+    }
+
+    fn with_action(self, role: Role, expires_unix_s: Option<u64>) -> (InviteLink, Action) {
+        let package = self.seat().1.last_resort().clone();
+        (self, Action::CreateInvite { package, role, expires_unix_s })
+    }
+
+    pub fn is_bound(&self) -> bool {
+        let secret = self.secret.seed();
+        bound(secret, None).0[..MARK_END] == secret.0[..MARK_END]
+    }
+
+    /// Whether a state that began with a Welcome has reached the key that the link is bound to.
+    pub fn recognises(&self, member: &Member) -> bool {
+        let secret = self.secret.seed();
+        let mut keys = (0..=member.epoch()).rev().filter_map(|epoch| member.key(epoch));
+        keys.any(|key| bound(secret, Some(key)).0 == secret.0)
     }
 
     /// The link's public name, which is also that of its seat.
@@ -63,6 +91,15 @@ impl InviteLink {
     pub fn seat(&self) -> (Identity, Keyring) {
         Identity::derive(&self.secret, PackageKind::Invite)
     }
+}
+
+/// Keeps the random half. Relays never see that, so they cannot search for another key that fits.
+fn bound(Seed(mut secret): Seed, key: Option<ContentKey>) -> Seed {
+    let (random, rest) = secret.split_at_mut(RANDOM_BYTES);
+    let (mark, tag) = rest.split_at_mut(MARK_END - RANDOM_BYTES);
+    mark.copy_from_slice(&Hash::of("tessellate bound link", &&*random).0[..mark.len()]);
+    tag.copy_from_slice(&Hash::of("tessellate link's key", &(&*random, key)).0[..tag.len()]);
+    Seed(secret)
 }
 
 impl fmt::Display for InviteLink {

@@ -67,7 +67,6 @@ fn gives_away(member: &Member, key: &ContentKey, secret: ContentKey) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "sealed under their key: true, shared its old keys: true")]
 fn a_made_up_checkpoint_gets_no_key() {
     let Scene { victim, mut member, forgers_key, forged, .. } = scene();
     let secret = member.key(1).unwrap();
@@ -78,7 +77,6 @@ fn a_made_up_checkpoint_gets_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "its reset gave them the old keys")]
 fn nor_does_one_that_locks_the_device_out() {
     let Scene { mut rng, victim, mut member, mut forger, forged, .. } = scene();
     let secret = member.key(1).unwrap();
@@ -98,14 +96,43 @@ fn nor_does_one_that_locks_the_device_out() {
 
 /// It makes the calls of a device that was told of its removal, and is then seated again.
 #[test]
-#[should_panic(expected = "sealed under their key: true, shared its old keys: true")]
 fn nor_does_a_made_up_welcome_to_a_known_group() {
     let Scene { mut victim, member: earlier, forgers_key, forged, .. } = scene();
-    let Ok(mut member) = Member::join_again(&victim.0, &mut victim.1, &forged, &earlier.roots()) else {
-        return;
-    };
-    member.learn_keys(&earlier.unlinked_keys());
+    let member = earlier.join_again(&mut victim.1, &forged).unwrap();
     let seals = member.key(member.epoch()) == Some(forgers_key);
     let shares = gives_away(&member, &forgers_key, earlier.key(1).unwrap());
     assert!(!seals && !shares, "sealed under their key: {seals}, shared its old keys: {shares}");
+}
+
+#[test]
+fn probation_outlasts_a_restart_and_the_forgers_later_epochs() {
+    let Scene { mut rng, victim, mut member, mut forger, forged, .. } = scene();
+    let secret = member.key(1);
+    member.resume(&victim.1, &forged).unwrap();
+    let mut member = Member::from_bytes(&victim.0, &member.encode()).unwrap();
+    let rotation = member.update_key(&mut rng).unwrap();
+    let next = commit(&mut member, &victim.1, rotation, &mut rng);
+    assert!(member.is_on_probation() && member.key(3).is_none() && member.key(1) == secret);
+    assert!(member.skipped_links().is_empty() && member.set_title("plans", &mut rng).is_err());
+    let mut theirs = Member::join(&forger.0, &mut forger.1, &forged).unwrap();
+    theirs.process(&forger.1, &next).unwrap();
+    assert!(theirs.key(1) != secret);
+}
+
+#[test]
+fn a_link_recognises_only_its_own_group() {
+    let Scene { mut rng, mut victim, member, forged, .. } = scene();
+    let link: InviteLink =
+        InviteLink::create_by(&member, Role::Editor, &mut rng).0.to_string().parse().unwrap();
+    assert!(link.is_bound() && link.recognises(&member));
+    assert!(!link.recognises(&Member::join(&victim.0, &mut victim.1, &forged).unwrap()));
+    assert!(!InviteLink::create(link.group, Role::Editor, None, &mut rng).0.is_bound());
+}
+
+#[test]
+#[should_panic(expected = "it would seal under their key")]
+fn nor_does_a_made_up_first_welcome_without_a_link() {
+    let Scene { mut victim, forgers_key, forged, .. } = scene();
+    let joined = Member::join(&victim.0, &mut victim.1, &forged);
+    assert!(!joined.is_ok_and(|member| member.key(2) == Some(forgers_key)), "it would seal under their key");
 }

@@ -21,12 +21,16 @@ pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     Ok(decode(contents(bytes)?)?)
 }
 
-/// For a `T` that was written with a `Tail` after it, or by an earlier release without.
-pub fn read_with_tail<T: DeserializeOwned, Tail: DeserializeOwned>(
+/// For a `T` that was written with a `Tail` and perhaps a `Last` after it, or by an earlier release without.
+pub fn read_with_tails<T: DeserializeOwned, Tail: DeserializeOwned, Last: DeserializeOwned>(
     bytes: &[u8],
-) -> Result<(T, Option<Tail>), Error> {
+) -> Result<(T, Option<Tail>, Option<Last>), Error> {
     let (value, rest) = decode_first(contents(bytes)?)?;
-    Ok((value, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+    if rest.is_empty() {
+        return Ok((value, None, None));
+    }
+    let (tail, rest) = decode_first(rest)?;
+    Ok((value, Some(tail), (!rest.is_empty()).then(|| decode(rest)).transpose()?))
 }
 
 fn contents(bytes: &[u8]) -> Result<&[u8], Error> {

@@ -211,6 +211,10 @@ impl EpochValue {
     /// Like [`EpochValue::open_welcome`], for someone who has followed the group as far as `known`.
     pub(crate) fn open_welcome_after(&self, known: &Roster) -> Result<(Welcome, Roster), Error> {
         let (welcome, roster) = self.open_welcome()?;
+        require(
+            known.next_epoch() == 0 || roster.group() == known.group(),
+            "the Welcome is to another group",
+        )?;
         require(roster.epoch() >= known.next_epoch(), "the Welcome is not for a later epoch")?;
         let follows = welcome.history.begins_with(known.next_epoch(), known.history);
         if follows { Ok((welcome, roster)) } else { Err(Error::OtherHistory) }

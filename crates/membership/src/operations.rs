@@ -181,7 +181,11 @@ impl Membership {
                 "an invite link must be valid for between a second and 100 years".into(),
             ));
         }
-        let (link, action) = InviteLink::create(group, role, None, host.rng());
+        let (link, action) =
+            match self.groups.consult(group).and_then(|held| held.member(host, &self.shared.account)) {
+                Some(maker) => InviteLink::create_by(maker, role, host.rng()),
+                None => InviteLink::create(group, role, None, host.rng()),
+            };
         let (action, valid_for_s) = (terms.apply_to(action), valid_for.as_secs());
         let asked = Asked::CreateInvite { invite: link.id(), role, valid_for_s };
         let change = self.pursue(host, group, asked, [Goal::Invite { action, valid_for_s }])?;

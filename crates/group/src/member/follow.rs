@@ -16,15 +16,24 @@ impl Member {
     /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
     /// If the Welcome's secrets are of no use, the member starts out locked out.
     pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
-        Member::join_again(identity, keyring, value, &Roots::default())
+        Member::join_first(identity, keyring, value, &Roots::default(), |_| Ok(()))
     }
 
-    /// For a device that may have rotated its keys in an earlier seat.
-    pub fn join_again(
+    /// For a device that has lost the seat of this state. The result has its keys, and may be on probation.
+    pub fn join_again(&self, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
+        require(value.group() == self.roster.group(), "the Welcome is to another group")?;
+        Member::join_first(&self.identity, keyring, value, &self.roots(), |member| {
+            member.succeed(self, value)
+        })
+    }
+
+    /// For a device that holds nothing of the group but the roots of a cleared seat. It joins only if `vet` agrees.
+    pub fn join_first(
         identity: &Identity,
         keyring: &mut Keyring,
         value: &EpochValue,
         earlier: &Roots,
+        vet: impl FnOnce(&mut Member) -> Result<(), Error>,
     ) -> Result<Member, Error> {
         let (welcome, roster) = value.open_welcome()?;
         let open = |keyring: &Keyring, root: Root| {
@@ -36,20 +45,21 @@ impl Member {
         let (joined, root) = joined.filter(|((keyed, _), _)| is_in_step(keyed, &position, value)).unzip();
         let (keyed, used) = joined.unzip();
         let mut member = Member::seated(identity, welcome, roster, keyed)?;
+        vet(&mut member)?;
         used.iter().for_each(|used| keyring.mark_used(used));
         (member.root, member.pending) = (root.unwrap_or(earlier.root), earlier.pending.clone());
         Ok(member)
     }
 
     /// Skips to a certified checkpoint, given its Welcome. A copy that a key update has left behind arrives
-    /// locked out. After an error nothing has changed.
+    /// locked out, and so on probation. After an error nothing has changed.
     pub fn resume(&mut self, keyring: &Keyring, checkpoint: &EpochValue) -> Result<(), Error> {
         let (welcome, roster) = checkpoint.open_welcome_after(&self.roster)?;
         let position = Position::of(&welcome.group_info);
         let leaf = self.take_new_leaf(keyring, &welcome.secrets, &welcome.tree);
         let (keyed, root) = leaf.filter(|(keyed, _)| is_in_step(keyed, &position, checkpoint)).unzip();
         let mut resumed = Member::seated(&self.identity, welcome, roster, keyed)?;
-        resumed.keys.learn(&self.keys.unlinked());
+        resumed.succeed(self, checkpoint)?;
         (resumed.root, resumed.pending) = (root.unwrap_or(self.root), std::mem::take(&mut self.pending));
         resumed.pending.handle_epoch(resumed.root);
         *self = resumed;
@@ -123,6 +133,7 @@ impl Member {
         let key = if let Mls::Keyed(keyed) = &mls { Some(keyed.content_key()?) } else { None };
         self.keys.push(value.header.key, &decision.links, key);
         self.roster = decision.roster;
+        self.review_probation();
         self.mls = mls;
         self.prepared = None;
         self.rehearsal.take_if(|rehearsal| rehearsal.previous != self.roster.fingerprint());

@@ -1,6 +1,7 @@
 //! A group as one of its seats holds it.
 
 mod follow;
+mod probation;
 mod propose;
 mod rehearsal;
 mod rejoining;
@@ -13,6 +14,7 @@ use rehearsal::Rehearsal;
 pub use seeds::Roots;
 use seeds::{Nonce, Pending, Root};
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::{Hash, Rng};
 
 use crate::error::require;
@@ -29,6 +31,8 @@ pub struct Member {
     roster: Roster,
     mls: Mls,
     keys: Keys,
+    /// While it is on [probation], the epoch of the last key that it held before.
+    proven_through: Option<u64>,
     root: Root,
     pending: Pending,
     /// Saves making the latest proposal's commit again when it is chosen.
@@ -79,7 +83,9 @@ impl Member {
 
     pub fn set_title(&self, title: &str, rng: &mut Rng) -> Result<Action, Error> {
         require(title.len() <= MAX_TITLE_BYTES, "the title is too long")?;
-        let sealed = self.keyed()?.content_key()?.seal(TITLE_CONTEXT, title.as_bytes(), rng);
+        self.keyed()?;
+        let sealed =
+            self.key(self.epoch()).ok_or(Error::LockedOut)?.seal(TITLE_CONTEXT, title.as_bytes(), rng);
         Ok(Action::SetTitle { epoch: self.epoch(), sealed: sealed.into() })
     }
 
@@ -104,7 +110,7 @@ impl Member {
 
     /// The same for a device that has lost its seat. They start from the last key that it was given.
     pub fn skipped_links(&self) -> Vec<KeyLink> {
-        self.keys.missing_links()
+        if self.is_on_probation() { Vec::new() } else { self.keys.missing_links() }
     }
 
     /// Takes a former member's links, leaves those that it cannot open yet, and says whether any gave a key.
@@ -112,12 +118,12 @@ impl Member {
         self.keys.open_links(links)
     }
 
-    /// The few keys from which links lead to all that it holds. Whoever replaces a member passes these on.
+    /// The few keys from which links lead to all that it holds.
     pub fn unlinked_keys(&self) -> Vec<(u64, ContentKey)> {
         self.keys.unlinked()
     }
 
-    /// Takes the keys of earlier epochs from another seat or an earlier state, and says whether any was new.
+    /// Takes the keys of earlier epochs from another seat, and says whether any was new.
     pub fn learn_keys(&mut self, keys: &[(u64, ContentKey)]) -> bool {
         self.keys.learn(keys)
     }
@@ -149,7 +155,7 @@ impl Member {
 
     /// The content key of any epoch up to the newest.
     pub fn key(&self, epoch: u64) -> Option<ContentKey> {
-        self.keys.get(epoch)
+        self.keys.get(epoch).filter(|_| self.proven_through.is_none_or(|last| epoch <= last))
     }
 
     /// Holds secrets.
@@ -160,17 +166,19 @@ impl Member {
             Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
             Mls::Gone => StoredMls::Gone,
         };
-        stored::write(&(&self.roster, mls, &self.keys, &self.pending, self.root))
+        let mut bytes = stored::write(&(&self.roster, mls, &self.keys, &self.pending, self.root));
+        self.proven_through.iter().for_each(|epoch| encode_into(epoch, &mut bytes));
+        bytes
     }
 
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Member, Error> {
-        let ((roster, mls, keys, pending), root) = stored::read_with_tail(bytes)?;
+        let ((roster, mls, keys, pending), root, proven_through) = stored::read_with_tails(bytes)?;
         let mls = match mls {
             StoredMls::Keyed(bytes) => Mls::Packed(bytes, OnceLock::new()),
             StoredMls::Public(bytes) => Mls::Public(Box::new(Public::from_bytes(&bytes)?)),
             StoredMls::Gone => Mls::Gone,
         };
-        let member = Member { pending, ..Member::new(identity, roster, mls, keys) };
+        let member = Member { pending, proven_through, ..Member::new(identity, roster, mls, keys) };
         Ok(Member { root: root.unwrap_or_else(|| member.root_without_record(bytes)), ..member })
     }
 
@@ -180,6 +188,7 @@ impl Member {
             roster,
             mls,
             keys,
+            proven_through: None,
             root: None,
             pending: Pending::default(),
             prepared: None,

@@ -215,7 +215,8 @@ impl Member {
 
         let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(root, &nonce).commit)?;
         let key = commit.next.content_key()?;
-        let link = self.keys.link_from(&key);
+        // A reset links to the last key that is held.
+        let link = self.keys.link_from(&key).filter(|_| !self.is_on_probation() || self.keyed().is_ok());
         let chapter = Chapter::due(&self.roster, self.keys.history());
         let (bookmark, _) = Bookmark::after(&self.roster, chapter.as_ref())?;
         decision.roster.set_bookmark(bookmark);

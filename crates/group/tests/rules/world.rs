@@ -213,10 +213,8 @@ impl World {
                     assert_eq!(member.process(keyring, &value.without_welcome()).unwrap(), transition);
                 }
                 _ if relay.roster().access(identity.device()) == Access::None => continue,
-                _ => {
-                    let roots = member.as_ref().map(Member::roots).unwrap_or_default();
-                    *member = Some(Member::join_again(identity, keyring, &value, &roots).unwrap())
-                }
+                Some(member) => *member = member.join_again(keyring, &value).unwrap(),
+                None => *member = Some(Member::join(identity, keyring, &value).unwrap()),
             }
             assert_eq!(member.as_ref().unwrap().roster(), relay.roster());
         }

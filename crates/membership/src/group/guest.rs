@@ -5,7 +5,7 @@
 //! a restart the device either finds its Welcome or starts again. [`super::guests`] holds a group's guests.
 
 use tessellate_group::{ContentKey, EpochValue, Error, Identity, Intent, Keyring, Member, Outcome};
-use tessellate_group::{KeyPackage, Progress, Reason, Roster, Status};
+use tessellate_group::{InviteLink, KeyPackage, Progress, Reason, Roster, Status};
 use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Time, Topic};
@@ -38,6 +38,11 @@ pub(super) struct Guest {
     /// The request whose answer is awaited, so that each is sent once unless it is late.
     asked: Option<EpochRequest>,
     intent: Option<Intent>,
+    bound_link: Option<InviteLink>,
+    /// The replica has not reached the key that the link is bound to.
+    is_unproven: bool,
+    /// The device has a seat, and this one can never show that its Welcome is true.
+    cannot_vouch: bool,
 }
 
 pub(super) enum Verdict {
@@ -61,7 +66,35 @@ impl Guest {
             newest: 0,
             asked: None,
             intent: None,
+            bound_link: None,
+            is_unproven: false,
+            cannot_vouch: false,
         }
+    }
+
+    pub fn of_link(way: Way, link: &InviteLink, holder: &Identity) -> Guest {
+        let bound_link = link.is_bound().then(|| link.clone());
+        Guest { bound_link, ..Guest::new(way, link.group, link.seat(), holder) }
+    }
+
+    /// Whether this seat is in the group that its link is for, and the device's own first state is too.
+    pub fn vouches_for(&mut self, own: &Member) -> bool {
+        let Some(Replica { member, .. }) = self.replica.as_ref().filter(|_| !self.is_unproven) else {
+            return false;
+        };
+        let agrees = own.roster().fingerprint() == member.roster().fingerprint()
+            || own.key(own.epoch()).is_some_and(|key| member.key(own.epoch()) == Some(key));
+        let seat = member.roster().seat(own.identity().device());
+        self.cannot_vouch =
+            !agrees && seat.is_some_and(|seat| (seat.joined..=member.epoch()).contains(&own.epoch()));
+        agrees
+    }
+
+    fn lacks_proof(&self) -> bool {
+        self.bound_link
+            .as_ref()
+            .zip(self.replica.as_ref())
+            .is_some_and(|(link, held)| !link.recognises(&held.member))
     }
 
     /// Whether it has a seat that relays still honour.
@@ -126,6 +159,7 @@ impl Guest {
             return Err(Error::NotMember);
         }
         (self.replica, self.newest) = (Some(Replica::new(member, &self.seat)), newest);
+        self.is_unproven = self.lacks_proof();
         Ok(())
     }
 
@@ -146,6 +180,7 @@ impl Guest {
                 tracing::warn!(group = ?self.group, %error, "cannot enter an epoch as a guest");
             }
         }
+        self.is_unproven = self.is_unproven && self.lacks_proof();
     }
 
     /// Asks for its Welcome, or for the epochs after its own.
@@ -162,6 +197,15 @@ impl Guest {
         let roster = replica.member.roster();
         if roster.epoch() < self.newest && roster.seat(self.seat.device()).is_some() {
             return self.follow(context.host);
+        }
+        match replica.member.status() {
+            _ if self.cannot_vouch => return Verdict::Refused(Reason::AlreadyMember),
+            // A reset has skipped the link's key, which its maker will share.
+            Status::Active if self.is_unproven => return self.follow(context.host),
+            Status::Removed if self.is_unproven && !roster.is_deleted() => {
+                return Verdict::Refused(Reason::BadInvite);
+            }
+            _ => {}
         }
         if roster.seat(device).is_some() {
             return self.ask_once(context.host, EpochRequest::FetchWelcome { leaf: None });

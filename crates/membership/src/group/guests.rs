@@ -3,7 +3,7 @@
 //! Each asks for its Welcome. Relays serve a session one page and one turn at a time, so only one of those that have a
 //! seat follows the epochs. A guest that ends leaves its keys behind.
 
-use tessellate_group::{ContentKey, EpochValue, Error, Reason};
+use tessellate_group::{ContentKey, EpochValue, Error, Member, Reason};
 use tessellate_wire::epoch::{Epoch, LeafProof};
 use tessellate_wire::{DeviceId, GroupId, Hash, Time};
 
@@ -63,6 +63,11 @@ impl Guests {
                 self.spent.push(secret);
             }
         }
+    }
+
+    /// See [`Guest::vouches_for`].
+    pub fn vouch_for(&mut self, way: Way, own: &Member) -> bool {
+        self.all.iter_mut().any(|guest| guest.way == way && guest.vouches_for(own))
     }
 
     /// Whether this is the Welcome that gave a waiting guest its seat.

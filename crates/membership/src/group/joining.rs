@@ -228,6 +228,9 @@ impl Group {
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
         let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
+        if (value.group(), value.header.epoch) != (group, seating.certificate.choice.slot) {
+            return;
+        }
         if self.is_welcome_too_new(context, &value) {
             return;
         }
@@ -260,9 +263,19 @@ impl Group {
     }
 
     fn join(&mut self, context: &mut Context, value: &EpochValue) -> Result<(), Error> {
-        let (roots, identity) =
-            (self.roots(context.host, context.account), context.account.identity().clone());
-        let member = Member::join_again(&identity, &mut context.account.keyring, value, &roots)?;
+        let member = if self.holds_an_epoch() {
+            let earlier = self.load(context.host, context.account).ok_or(Error::NotMember)?;
+            earlier.member.join_again(&mut context.account.keyring, value)?
+        } else {
+            let (roots, identity) =
+                (self.roots(context.host, context.account), context.account.identity().clone());
+            let (link, guests) = (self.invite_link().filter(|(_, link)| link.is_bound()), &mut self.guests);
+            Member::join_first(&identity, &mut context.account.keyring, value, &roots, |member| {
+                let is_proven =
+                    link.is_none_or(|(way, link)| link.recognises(member) || guests.vouch_for(way, member));
+                is_proven.then_some(()).ok_or(Error::Invalid("nothing shows that it is to the link's group"))
+            })?
+        };
         self.note_skipped_purges(context, member.roster());
         self.summary.cleared_roots = None;
         context.account.handle_joined(context.host);
@@ -282,11 +295,7 @@ impl Group {
         }
     }
 
-    fn start_as(&mut self, context: &mut Context, mut member: Member, committer: DeviceId) {
-        // Links may lead to none of the keys that an earlier seat held.
-        if let Some(earlier) = self.member(context.host, context.account) {
-            member.learn_keys(&earlier.unlinked_keys());
-        }
+    fn start_as(&mut self, context: &mut Context, member: Member, committer: DeviceId) {
         self.replica = Some(Box::new(Replica::new(member, context.account.identity())));
         self.take_seat_again(context, committer);
     }
@@ -343,7 +352,7 @@ impl Group {
         );
         seeking.is_urgent &= link.is_some() || !seeking.is_turned_away();
         if let Some((way, link)) = link.as_ref().filter(|(way, _)| guests.get(*way).is_none()) {
-            guests.all.push(Guest::new(*way, group, link.seat(), context.account.identity()));
+            guests.all.push(Guest::of_link(*way, link, context.account.identity()));
             **seeking =
                 Seeking { is_urgent: seeking.is_urgent, knock: seeking.knock.take(), ..Seeking::default() };
         }

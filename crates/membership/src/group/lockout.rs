@@ -4,7 +4,7 @@
 //! locked out too, it resets the group: the same members, keyed afresh from their standby packages, or
 //! from the last-resort ones of those that have none.
 
-use tessellate_group::KeyPackage;
+use tessellate_group::{KeyPackage, Member, Status};
 use tessellate_wire::Time;
 use tessellate_wire::epoch::EpochRequest;
 
@@ -28,7 +28,9 @@ pub(super) struct Lockout {
 impl Group {
     pub(super) fn advance_lockout(&mut self, context: &mut Context) -> Option<Time> {
         self.end_outdated_rejoins(context);
-        if self.summary.key.is_some() {
+        // One that is on probation with a key lacks only links, which members share unasked.
+        let is_keyed = |member: &Member| member.status() == Status::Active;
+        if self.summary.key.is_some() || self.member(context.host, context.account).is_some_and(is_keyed) {
             self.lockout = None;
             return None;
         }

@@ -26,6 +26,7 @@ mod keeping;
 mod leavers;
 mod link_codes;
 mod lookups;
+mod made_up_welcomes;
 mod moves;
 mod narrow_lines;
 mod one_user;
