@@ -769,7 +769,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Found beside the redesigns of 0.8
 
-- **Open:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
+- **Open for first Welcomes:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
 - [Questions to a witness read a large row without limit](witnesses-reread-snapshots.md)

@@ -1,10 +1,10 @@
 # Three relays can make up a checkpoint
 
-**Open.** A model reviewer found this by reading, and three tests in `crates/group/src/made_up_welcomes.rs` confirm it. Release 0.7 has the same code.
+**Fixed, but for [some first Welcomes](#what-is-left).** A model reviewer found this by reading, and three tests in `crates/group/src/made_up_welcomes.rs` confirmed it. Release 0.7 has the same code.
 
-`Member::resume` takes any checkpoint whose hashes of keys continue the device's own. Those hashes are public. Nothing ties the checkpoint's committer, roster or key to the group that the device knew.
+`Member::resume` took any checkpoint whose hashes of keys continue the device's own. Those hashes are public. Nothing tied the checkpoint's committer, roster or key to the group that the device knew.
 
-## What the tests show
+## What the tests showed
 
 The forger makes a group of its own and adds the victim from its published key package. It puts the real group's id and public history in that Welcome, and signs again.
 It uses no member's secret. It needs no standby either: the victim has rotated its keys, and still opens a Welcome to its last-resort package.
@@ -22,35 +22,54 @@ The tests stop at the group crate. That the device adds no guard is known from r
 - `handle_welcome` wants a certificate, a later epoch, and a device that seeks a seat. Two relays' notices of a removal make it seek one.
 - The chores include `missing_links` with no further condition.
 
-## The design of a fix
+## The first design, and why it was not built
 
-It is not built or tested. The reviewer proposed that a device seals and shares nothing until key links reach a key that it held. The second test shows that this is too narrow, since a reset leaks too.
-So the device must not take the *roster* before it has proof. Until then `resume` and `join_again` fail and change nothing, and the device keeps its old epoch and its unsent work.
+A model reviewer and we had settled on three proofs, without one of which a device would refuse the Welcome: a committer from its last roster, an unbroken chain of key links to its last key, or a member's word in a new message.
 
-A Welcome to a known group must name that group, continue its history, and have one of three proofs:
+**A known committer proves nothing.** A device that has a seat and has yet to join can be given a made-up first Welcome, with the true id and history. It then commits there in good faith, and so signs a Welcome for the victim, whose secrets the forger can make useless by its choice of the victim's standby.
+Seats of recovery keys and of old links can be led the same way. A signed word has the same flaw, and so has a word about the committer.
 
-1. **A known committer.** The header's signer has a seat in the last roster that the device holds. The signature is checked already, and this needs no key.
-2. **An unbroken chain.** Links lead from the new key to the key of the last epoch that the device entered. Work that out before `learn` adds the device's own keys. Only a holder of that key can make such a link.
-   An older key must not do, or anyone who was ever removed could help the relays.
-3. **A member's word.** The device asks through the relays, and a member whose own history has that Welcome answers with the value's hash. It signs if it has a seat in the asker's roster, and otherwise adds a MAC under a key derived from that epoch's content key. This is a new message.
+**A word about the value cannot be given.** The checkpoint that relays offer is 90 days old, and members keep no hashes of such values. Members of 0.7 would give no word at all, so a backup among them would be locked out for good.
 
-Each proof needs a seat of the device's last epoch. With three relays, such a seat can already fork the group by an ordinary reset, so skipping becomes as safe as following.
+We also weighed only keeping the old keys back. That protects little, since the device's next snapshot would seal the whole board under the forger's key.
 
-| Case | Proof |
+## The fix: probation
+
+Only knowledge of a key is proof. `Member::succeed` serves both ways in, and nothing else passes keys from an earlier state. If links do not lead from the Welcome's key to the device's last one, the device takes the roster and is on [probation](../../docs/group-rules.md#probation).
+`Member::key` then hides every later key, which stops all sealing and opening at one place. Its reset has no link, which closes the leak of the second test. After each epoch it tries the chain again from the newest key alone.
+
+A member's word is thus the rejoin or the shared links that members already send. There is no new message or rule, and members and relays of 0.7 supply the proof. A stored state gains a number only while it is on probation.
+
+| Case | Result |
 |---|---|
-| A checkpoint that gives the device its key | The second always holds if the device has its last key, since `checkpoint_needs` lets no honest member make a checkpoint over a broken history. |
-| 0.7's checkpoints | The same. The first two proofs change no format and no rule. Members of 0.7 give no word, and devices of 0.7 stay exposed until they upgrade. |
-| A reset that the device follows | None is needed: `Step::check` wants its committer in the roster. |
-| A backup's reset among the skipped epochs | No checkpoint is made until the gap is mended. A Welcome to a new seat can come sooner, and then needs the first or third. |
-| The device arrives locked out, like a backup that a rotation has left behind | The first or third. Without one it sends no rejoin and makes no reset. |
-| The device was locked out or removed in its last epoch, and lacks that key | The first, or a signed word. A removed device may use the key of the epoch before its removal, but must then take the roster of that epoch as its measure too. |
+| A checkpoint that gives the device its key, from anyone | It passes at once, since no honest member makes a checkpoint over a broken history. |
+| A backup that a rotation has left behind | It passes when a member commits its rejoin, or shares keys after its reset. Before, it could write after its own reset with nobody online, which is the price. |
+| A reset has skipped the device's last key | An earlier key and a known committer will do together, since the device may be the only one that can mend the gap. To abuse that, relays need both a past member and a fooled newcomer. |
+| Another history, and no proof | It is refused, and nothing changes. |
 
-The price falls on a device that gets no key from a committer whom it never knew. It waits for a member, which narrows the promise about a long absence with nobody else online.
-To avoid that, new rules could keep in chapters, for each committer, the signed header of the epoch that seated it, with that epoch's list of newcomers. The device would walk those from a seat that it knows. That cannot cover epochs that relays have already dropped.
+Taking an unproven roster lets three relays strand the device, as they can by a fork. It gives them nothing to read.
 
-Also give `join_again` the earlier `Member`, so that one check serves both ways in and no caller can pass keys to an unproven state. Honest cases need tests in the simulator first, since a wrong refusal locks a device out for good.
+The device also did not check that a Welcome's header names the group and the epoch of its certificate. Three relays could so have passed off a true Welcome to another group. It does now.
 
-## Not checked
+## Links
 
-- A first Welcome has no earlier state to compare with. `Member::join` takes the made-up one in the second test. A newcomer has no old keys to lose, but would seal new work under the relays' key. Its invitation or link would have to name an epoch's fingerprint or a committer.
-- The seats of links and recovery keys start from Welcomes too.
+A group's id binds nothing that a newcomer can check, and anyone can write an invitation. A link comes by another way, so it can.
+Its 32 bytes are now 16 random ones, a mark of 6 that derives from those, and 10 of a hash of them with the maker's last key. The text keeps its form, so 0.7 uses such a link as any other. Relays cannot strip the mark, since they never see the secret.
+
+The holder's own first Welcome must lead to that key, or agree with the link's seat once that has reached it. The second covers a Welcome that is older than the link.
+
+`crates/sim/tests/membership/made_up_welcomes.rs` has the honest cases, and three relays' forgery for a link's holder. The forgeries for a known group are still played only in the group crate.
+
+## What is left
+
+A device that is added, linked or recovered has nothing to check its first Welcome by, and nor has one that has cleared the group. It has no old keys to lose, but seals new work under the relays' key. `nor_does_a_made_up_first_welcome_without_a_link` is expected to fail.
+Relays can also get there before a link does, by inviting the device first.
+
+| Option | Against it |
+|---|---|
+| The invitation names a key's hash | Relays withhold it and write their own. |
+| The Welcome carries epoch 0's header, which hashes to the id and names the first key | Relays claim that the group is an old one whose first epoch has been dropped. |
+| New groups' ids are marked and bound to their first key, as links are | It is sound, for an id that the app has from elsewhere. But an id is the hash of epoch 0 throughout consensus, so it takes new rules, and it covers no existing group. |
+| The device checks every leaf's credential against its user's directory | The forger could then no longer pose as a member's device, and would show as a stranger. It costs a lookup for each user, and a forger can still pose as a link's seat. |
+
+The third is the one to build, with the fourth for users who learn of a group only from its invitation.

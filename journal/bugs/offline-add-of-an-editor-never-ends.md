@@ -18,3 +18,16 @@ The sweep had 45 failing seeds, of which 40 pass with this fix. In 560001371 [a 
 | 560015049, 560015830 | [Two admins presented snapshots in turn](two-sharers-present-in-turn.md), and that filled a third's narrow line. |
 | 560010255 | [A lie had made the adder forget a retired log](fold-lacks-a-forgotten-log.md). |
 | 560015103 | There is no fault. The adder uploads a snapshot of over 400 kB once, at the full speed of its line of 64 kbit/s, which takes over the minute that a seed allows. |
+
+## Five later seeds
+
+At 780c5142, five of 3,000 fresh seeds had a change with no outcome after 60 s. Each is an add by a device on a narrow line, which was busy with that add's renewal to the end. Nothing is stuck, and nothing is fixed.
+
+| Seeds | What the adder's line carried |
+|---|---|
+| 910000423, 910001767, 910001783 | One snapshot, once, in chunks of 49 kB every 6.8 s, which is all of a line of 64 kbit/s. Eight or nine chunks had gone. |
+| 910001647 | An attachment of 0.9 MB for 29 s, and then 16 chunks of a snapshot, at one every 1.65 s. |
+| 910001292 | The boards that it had to read before it could renew them, and its own large edit. |
+
+An add ends when relays hold its renewals, so no scheduling helps the first three. Another writer with a wider line would have to upload the snapshot, or a renewal would have to reuse the chunks that a deletion has not touched.
+Giving the seeds the line's time for snapshots, as they have for large edits, would only hide that, and was not done.

@@ -143,8 +143,7 @@ fn a_links_holder_enters_no_group_that_three_relays_have_made_up() {
             let certificate = Certificate { choice, votes: keys.iter().map(vote).collect() };
             assert!(tessellate_consensus::is_valid_certificate(&federation, &certificate));
             let (header, welcome) = (forged.header.clone(), forged.welcome.clone());
-            let made_up = Seating { certificate, header, welcome };
-            seating.clone_from(&made_up.into());
+            **seating = Seating { certificate, header, welcome };
             counter.set(counter.get() + 1);
         }
         Fate::Deliver
