@@ -21,13 +21,12 @@ The sweep had 45 failing seeds, of which 40 pass with this fix. In 560001371 [a 
 
 ## Five later seeds
 
-At 780c5142, five of 3,000 fresh seeds had a change with no outcome after 60 s. Each is an add by a device on a narrow line, which was busy with that add's renewal to the end. Nothing is stuck, and nothing is fixed.
+At 780c5142, five of 3,000 fresh seeds had a change with no outcome after 60 s. Each is an add by a device on a narrow line.
 
-| Seeds | What the adder's line carried |
-|---|---|
-| 910000423, 910001767, 910001783 | One snapshot, once, in chunks of 49 kB every 6.8 s, which is all of a line of 64 kbit/s. Eight or nine chunks had gone. |
-| 910001647 | An attachment of 0.9 MB for 29 s, and then 16 chunks of a snapshot, at one every 1.65 s. |
-| 910001292 | The boards that it had to read before it could renew them, and its own large edit. |
+In 910000423, 910001647, 910001767 and 910001783 the line carried a large blob to the end. We first took that for the add's snapshot, and so for the limit above. But in one it was in another group, and in another it was older than the add.
+**The add's small snapshot was waiting behind an attachment.** All blobs share one window, which an attachment refills as each of its chunks is saved. Other uploads were woken only when it ended: in 910001647 a snapshot of 1.4 kB left in the very turn in which 0.9 MB had been saved.
 
-An add ends when relays hold its renewals, so no scheduling helps the first three. Another writer with a wider line would have to upload the snapshot, or a renewal would have to reuse the chunks that a deletion has not touched.
-Giving the seeds the line's time for snapshots, as they have for large edits, would only hide that, and was not done.
+**Fix.** A snapshot may always have one chunk on its way, and the line lets a small message overtake large ones. Stopping attachments for a snapshot would be quicker for a large one, but a snapshot that relays put off would then hold them up.
+The test is `the_snapshot_for_an_add_does_not_wait_for_an_attachment`.
+
+In 910001292 the adder took in 600 kB at 64 kbit/s and sent a large edit, and was still reading a board that it had to renew. That is not fixed.

@@ -40,7 +40,9 @@ The same mistake ran the other way: a gateway whose own cell was cut off let wor
 The first edit then waited about 10 s. Now the first call is after 1 s, and an owner's word that three others are down takes the device to a second relay at once. The same word there lets the work go. That trusts two relays, as the timeouts do.
 We tried to ask three, of which one is on the large side of any partition. But the link makes no second move within 10 s, so that took 5.3 to 8.3 s in 40 runs.
 
-**Limits.** The first edit is saved within 3 s in 34 of 40 runs, and takes 6.4 to 8.7 s in the rest. We did not trace those, and take them for devices that the outage has just moved. It also waits for the timeouts while owners are silent and not yet known to be down. A partition of one cell's owners alone lets work go if the device tries both relays of the small side. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
+The first edit still took 6.4 to 8.7 s in 6 of 40 runs. In the one that we traced, the outage had just moved the device, and for 10 s after a failover the link puts being stuck down to the crowd. A relay's own word that owners are down is no sign of a crowd, so it now counts at once.
+
+**Limits.** The first edit waits for the timeouts while owners are silent and not yet known to be down. A partition of one cell's owners alone lets work go if the device tries both relays of the small side. A majority whose witnesses are all over 6 s late, through two relays, counts as absent. So does one that a relay hides for 30 s from a device that reaches no other. Work may go out for up to 2 s after a majority is back.
 
 **What failed.** We first counted a call only if the device was still at the relay that took it. Edits then stopped for over 15 s in a script, probably because a device keeps leaving relays whose owner is down.
 

@@ -10,6 +10,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
 
 use crate::context::{Context, Core};
+use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::holdings::Question;
 use crate::timers::{BARE_MAJORITY_READY_WITHIN, FIRST_ROLL_CALL_AFTER, ROLL_CALL_EVERY};
@@ -94,7 +95,7 @@ impl RollCall {
         let is_new = self.latest.take_if(is_denied).is_some() && self.denied_at.insert(through);
         let Some(relay) = context.relay().filter(|_| self.denied_at.len() < DENIALS) else { return };
         if is_new && relay == through && !is_cut_off(context) {
-            context.report_stuck();
+            context.report(Trouble::Denied);
         } else if self.latest.is_none() && !self.denied_at.contains(relay) {
             (self.planned, self.due) = (context.now(), context.now());
         }

@@ -374,6 +374,10 @@ impl Link {
             Trouble::Late if has_strikes => session.note_stuck(now),
             Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
             Trouble::Stuck => session.note_stuck(now),
+            Trouble::Denied => {
+                session.settles_at = session.settles_at.min(now);
+                session.note_stuck(now);
+            }
             // So that the device comes to rest if all are full, it leaves a relay twice only on that relay's own advice.
             Trouble::Full
                 if self.relays.strikes(session.connection.node.relay).is_avoided(now)

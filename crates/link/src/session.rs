@@ -20,6 +20,8 @@ pub enum Trouble {
     Late,
     /// Tries in a row have come to nothing. It counts once the relay has had time to settle in.
     Stuck,
+    /// It says itself that a cell has no majority. No crowd explains that, so it counts even just after a failover.
+    Denied,
     /// The relay has no room.
     Full,
     /// The relay has done what no load explains.

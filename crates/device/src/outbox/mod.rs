@@ -428,6 +428,9 @@ impl Outbox {
             _ => usize::MAX,
         };
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
+        // An add may be waiting for a snapshot, which so has a chunk on its way even if attachments fill the window.
+        let upload_room =
+            upload_room.map(|room| room.max(usize::from(!is_attachment && !topic.is_version())));
         queue.drop_settled(&mut core.context, &mut self.awaited);
         if is_attachment && queue.entries.is_empty() {
             core.list_attachment(topic);

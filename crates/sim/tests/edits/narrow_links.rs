@@ -171,6 +171,27 @@ fn an_attachment_goes_up() {
 }
 
 #[test]
+fn the_snapshot_for_an_add_does_not_wait_for_an_attachment() {
+    for is_in_its_group in [true, false] {
+        let mut scene = Scene::new(64, 0);
+        let (ann, group) = (scene.ann, if is_in_its_group { scene.small } else { scene.large });
+        let [cy] = scene.world.add_users();
+        for value in ["deleted", "kept"] {
+            let edit = scene.world.set(ann, group, "note", value);
+            scene.world.run_until("it is saved", |world| world.is_saved(edit));
+        }
+        scene.bytes = 1_000_000;
+        scene.attach(ann);
+        let world = &mut scene.world;
+        world.run_for(ms(2_000));
+        let add = world.change(ann, group, Change::Add { users: vec![world.user(cy)], role: Role::Editor });
+        assert!(world.run_within(ms(20_000), |world| world.outcome(ann, add).is_some()), "the add waits");
+        world.await_outcome(ann, add).unwrap();
+        assert!(!is_attached(world, ann));
+    }
+}
+
+#[test]
 fn a_large_edit_goes_up() {
     for mut scene in Scene::all() {
         let Scene { ann, large, bytes, .. } = scene;

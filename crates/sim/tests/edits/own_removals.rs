@@ -197,9 +197,8 @@ fn the_first_edit_is_prompt_while_a_cell_that_the_removal_needs_has_no_majority(
     assert_first_edit_is_prompt(0);
 }
 
-/// A known issue: in 6 of these 20 runs it takes over 6 s.
+/// In some of these runs the outage has just moved the device.
 #[test]
-#[should_panic(expected = "the first edit waits")]
 fn so_it_is_whichever_cell_that_is() {
     assert_first_edit_is_prompt(1);
 }
