@@ -22,11 +22,11 @@ The tests stop at the group crate. That the device adds no guard is known from r
 - `handle_welcome` wants a certificate, a later epoch, and a device that seeks a seat. Two relays' notices of a removal make it seek one.
 - The chores include `missing_links` with no further condition.
 
-## The first design, and why it was not built
+## The first design, and what was wrong with it
 
 A model reviewer and we had settled on three proofs, without one of which a device would refuse the Welcome: a committer from its last roster, an unbroken chain of key links to its last key, or a member's word in a new message.
 
-**A known committer proves nothing.** A device that has a seat and has yet to join can be given a made-up first Welcome, with the true id and history. It then commits there in good faith, and so signs a Welcome for the victim, whose secrets the forger can make useless by its choice of the victim's standby.
+**A known committer is only as sound as its first Welcome.** A device that has a seat and has yet to join can be given a made-up first Welcome, with the true id and history. It then commits there in good faith, and so signs a Welcome for the victim, whose secrets the forger can make useless by its choice of the victim's standby.
 Seats of recovery keys and of old links can be led the same way. A signed word has the same flaw, and so has a word about the committer.
 
 **A word about the value cannot be given.** The checkpoint that relays offer is 90 days old, and members keep no hashes of such values. Members of 0.7 would give no word at all, so a backup among them would be locked out for good.
@@ -35,7 +35,7 @@ We also weighed only keeping the old keys back. That protects little, since the 
 
 ## The fix: probation
 
-Only knowledge of a key is proof. `Member::succeed` serves both ways in, and nothing else passes keys from an earlier state. If links do not lead from the Welcome's key to the device's last one, the device takes the roster and is on [probation](../../docs/group-rules.md#probation).
+Knowledge of a key is the main proof. `Member::succeed` serves both ways in, and nothing else passes keys from an earlier state. If links do not lead from the Welcome's key to the device's last one, the device takes the roster and is on [probation](../../docs/group-rules.md#probation).
 `Member::key` then hides every later key, which stops all sealing and opening at one place. Its reset has no link, which closes the leak of the second test. After each epoch it tries the chain again from the newest key alone.
 
 A member's word is thus the rejoin or the shared links that members already send. There is no new message or rule, and members and relays of 0.7 supply the proof. A stored state gains a number only while it is on probation.
@@ -43,9 +43,11 @@ A member's word is thus the rejoin or the shared links that members already send
 | Case | Result |
 |---|---|
 | A checkpoint that gives the device its key, from anyone | It passes at once, since no honest member makes a checkpoint over a broken history. |
-| A backup that a rotation has left behind | It passes when a member commits its rejoin, or shares keys after its reset. Before, it could write after its own reset with nobody online, which is the price. |
+| A backup that a rotation has left behind | It passes at once if it knew the committer as a device. Otherwise it passes when a member commits its rejoin, or shares keys after its reset, which is the price. |
 | A reset has skipped the device's last key | An earlier key and a known committer will do together, since the device may be the only one that can mend the gap. To abuse that, relays need both a past member and a fooled newcomer. |
 | Another history, and no proof | It is refused, and nothing changes. |
+
+We first took no signature alone, even for a backup. Two of the 40 seeds of `keys_seeds` then left a restored backup waiting, one as its group's last member and so for good. That is why a known committer counts there, at the risk above.
 
 Taking an unproven roster lets three relays strand the device, as they can by a fork. It gives them nothing to read.
 
@@ -54,7 +56,7 @@ The device also did not check that a Welcome's header names the group and the ep
 ## Links
 
 A group's id binds nothing that a newcomer can check, and anyone can write an invitation. A link comes by another way, so it can.
-Its 32 bytes are now 16 random ones, a mark of 6 that derives from those, and 10 of a hash of them with the maker's last key. The text keeps its form, so 0.7 uses such a link as any other. Relays cannot strip the mark, since they never see the secret.
+Its 32 bytes are now 16 random ones, 10 of a hash of them with the maker's last key, and a mark of 6 that derives from both. The mark first covered only the random half, and a mistyped link then kept a member from its own Welcome. The text keeps its form, so 0.7 uses such a link as any other. Relays cannot strip the mark, since they never see the secret.
 
 The holder's own first Welcome must lead to that key, or agree with the link's seat once that has reached it. The second covers a Welcome that is older than the link.
 
@@ -63,6 +65,7 @@ The holder's own first Welcome must lead to that key, or agree with the link's s
 ## What is left
 
 A device that is added, linked or recovered has nothing to check its first Welcome by, and nor has one that has cleared the group. It has no old keys to lose, but seals new work under the relays' key. `nor_does_a_made_up_first_welcome_without_a_link` is expected to fail.
+If it commits there, its signature passes with members that know its seat, on a Welcome that gives them no key. That has no test of its own.
 Relays can also get there before a link does, by inviting the device first.
 
 | Option | Against it |

@@ -4,7 +4,7 @@
 //! follow the epochs as that seat and commit its own `Join`, so no member need be online.
 //!
 //! Relays could make up a Welcome for that seat. So half of the secret is random, and the rest *binds* it to a content
-//! key of the group: a mark, which tells it from the wholly random secrets of earlier releases, and a hash of the key.
+//! key of the group: a hash of the key, and a mark that tells it from the wholly random secrets of earlier releases.
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,7 +16,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Malformed, Rng, SecretKey};
 use crate::{Action, ContentKey, Identity, Keyring, Member, PackageKind, Role};
 
 const RANDOM_BYTES: usize = 16;
-const MARK_END: usize = RANDOM_BYTES + 6;
+const MARK_START: usize = RANDOM_BYTES + 10;
 
 /// A secret. Its text form is `GROUP.SECRET`, in hexadecimal.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ impl InviteLink {
     /// The link works once the action is committed. It is bound to the maker's last key, if that holds any.
     pub fn create_by(maker: &Member, role: Role, rng: &mut Rng) -> (InviteLink, Action) {
         let (group, random) = (maker.roster().group(), Seed(random_bytes(rng)));
-        let secret = maker.last_key().map_or(random, |(_, key)| bound(random, Some(key)));
+        let secret = maker.last_key().map_or(random, |(_, key)| bound(random, key));
         InviteLink { group, secret: secret.into() }.with_action(role, None)
     }
 
@@ -72,14 +72,14 @@ impl InviteLink {
 
     pub fn is_bound(&self) -> bool {
         let secret = self.secret.seed();
-        bound(secret, None).0[..MARK_END] == secret.0[..MARK_END]
+        marked(secret).0 == secret.0
     }
 
     /// Whether a state that began with a Welcome has reached the key that the link is bound to.
     pub fn recognises(&self, member: &Member) -> bool {
         let secret = self.secret.seed();
         let mut keys = (0..=member.epoch()).rev().filter_map(|epoch| member.key(epoch));
-        keys.any(|key| bound(secret, Some(key)).0 == secret.0)
+        keys.any(|key| bound(secret, key).0 == secret.0)
     }
 
     /// The link's public name, which is also that of its seat.
@@ -94,11 +94,16 @@ impl InviteLink {
 }
 
 /// Keeps the random half. Relays never see that, so they cannot search for another key that fits.
-fn bound(Seed(mut secret): Seed, key: Option<ContentKey>) -> Seed {
-    let (random, rest) = secret.split_at_mut(RANDOM_BYTES);
-    let (mark, tag) = rest.split_at_mut(MARK_END - RANDOM_BYTES);
-    mark.copy_from_slice(&Hash::of("tessellate bound link", &&*random).0[..mark.len()]);
-    tag.copy_from_slice(&Hash::of("tessellate link's key", &(&*random, key)).0[..tag.len()]);
+fn bound(Seed(mut secret): Seed, key: ContentKey) -> Seed {
+    let tag = Hash::of("tessellate link's key", &(&secret[..RANDOM_BYTES], key));
+    secret[RANDOM_BYTES..].copy_from_slice(&tag.0[RANDOM_BYTES..]);
+    marked(Seed(secret))
+}
+
+/// The mark covers all the rest, so a mistyped link is bound to nothing.
+fn marked(Seed(mut secret): Seed) -> Seed {
+    let mark = Hash::of("tessellate bound link", &&secret[..MARK_START]);
+    secret[MARK_START..].copy_from_slice(&mark.0[MARK_START..]);
     Seed(secret)
 }
 

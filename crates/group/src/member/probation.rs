@@ -1,12 +1,12 @@
 //! Telling a Welcome to a known group from one that three relays have made up.
 //!
-//! All of a Welcome can be made from public parts, except a key link to a key that the group has had. So a device
+//! All of a Welcome can be made from public parts, except a member's signature and a link to one of the group's keys. So a device
 //! that skips epochs is *on probation* until links lead from the newest key to the last one that it held. It follows
 //! the roster and asks to rejoin, but uses no later key, and makes no link to an earlier one.
 
-use super::Member;
+use super::{Member, Status};
 use crate::history::Keys;
-use crate::{ContentKey, EpochValue, Error};
+use crate::{ContentKey, EpochValue, Error, SeatKind};
 
 impl Member {
     /// Whether it waits for proof that the group to which it has skipped is the one that it knew.
@@ -22,11 +22,15 @@ impl Member {
     /// For a state fresh from the Welcome of `value`, which is to replace `earlier`. No keys pass in any other way.
     pub(super) fn succeed(&mut self, earlier: &Member, value: &EpochValue) -> Result<(), Error> {
         let reaches = |epoch: u64| earlier.key(epoch).is_some_and(|key| self.keys.get(epoch) == Some(key));
-        // A reset may have skipped the last key, and this device may be the only one that can share it. An older key
-        // alone would let anyone who was ever removed help the relays.
-        let is_known = !earlier.is_on_probation() && earlier.roster.seat(value.header.committer).is_some();
+        // A known committer vouches for what no link can show: a reset may have skipped the last key, and a backup
+        // gets no key at all. Either may have nobody else to turn to.
+        let committer = earlier.roster.seat(value.header.committer).filter(|_| !earlier.is_on_probation());
+        let is_vouched = |last: u64| match self.status() {
+            Status::LockedOut => committer.is_some_and(|seat| seat.kind == SeatKind::Device),
+            _ => committer.is_some() && (0..last).any(reaches),
+        };
         let last = earlier.last_key().map(|(epoch, _)| epoch);
-        self.proven_through = last.filter(|last| !(reaches(*last) || is_known && (0..*last).any(reaches)));
+        self.proven_through = last.filter(|last| !reaches(*last) && !is_vouched(*last));
         // Only in the same history does a key with the right hash prove anything later.
         if self.is_on_probation()
             && !self.keys.history().begins_with(earlier.roster.next_epoch(), earlier.roster.history)
