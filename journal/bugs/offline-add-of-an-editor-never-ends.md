@@ -27,6 +27,6 @@ In 910000423, 910001647, 910001767 and 910001783 the line carried a large blob t
 **The add's small snapshot was waiting behind an attachment.** All blobs share one window, which an attachment refills as each of its chunks is saved. Other uploads were woken only when it ended: in 910001647 a snapshot of 1.4 kB left in the very turn in which 0.9 MB had been saved.
 
 **Fix.** A snapshot may always have one chunk on its way, and the line lets a small message overtake large ones. Stopping attachments for a snapshot would be quicker for a large one, but a snapshot that relays put off would then hold them up.
-The test is `the_snapshot_for_an_add_does_not_wait_for_an_attachment`.
+Those four seeds then passed. The test is `the_snapshot_for_an_add_does_not_wait_for_an_attachment`.
 
 In 910001292 the adder took in 600 kB at 64 kbit/s and sent a large edit, and was still reading a board that it had to renew. That is not fixed.

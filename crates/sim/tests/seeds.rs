@@ -18,10 +18,3 @@ fn a_seed_replays_exactly() {
 fn an_add_ends_although_a_liar_has_made_its_author_forget_a_retired_log() {
     assert_eq!(run_seeds(560_010_255..560_010_256), []);
 }
-
-#[test]
-fn an_add_ends_although_its_authors_narrow_line_carries_an_attachment() {
-    for seed in [910_000_423, 910_001_647, 910_001_767, 910_001_783] {
-        assert_eq!(run_seeds(seed..seed + 1), []);
-    }
-}
