@@ -39,6 +39,41 @@ The bursting team's worker used 230 core-seconds in 15 s, or 110 ms for each dev
 | 4 | Bulk is written under a class of the scheduler, with sessions in rotation. |
 | 5 | The group's newcomers are looked up once for each edit, and a viewer's seat only if there are any. |
 
+## What it gained
+
+These are of `burst-then-kill`, with nodes on eight processors and the bursting team on twelve. The build before ran once. The one after ran twice, with the patch that lost, and its first run was void because the bursting team's generator was late.
+No run had a violation.
+
+| | Before | After |
+|---|---|---|
+| Small teams' seen p99 in the burst, ms | 140 | 98, 146 |
+| In the 5 s after the kill | 774 | 438, 301 |
+| **In the next 8 s** | **2,671** | **129, 131** |
+| The busiest main thread then, % | 90 | 54 in the first |
+| Finding who may confirm (change 2), % of the main thread | About 40 | Under 1.5 |
+| Bridges (change 5), % of the main thread | 2.5 | Under 1.5 |
+| From owners to gateways in the burst (change 3), MB | 640 | 154, 145 |
+| Epochs and Welcomes to devices in the burst (change 3), MB | 2,059 | 1,690, 1,772 |
+| The bursting team's seen median in the burst, ms | 2,261 | 1,286, 651 |
+| **Its p99, s** | **11.7** | **12.1, 9.6** |
+| A change at p99, s | 29 | 24, 16 |
+
+The changes were not run apart, so only the profile and the counts tell them apart. Change 4 has no figure of its own.
+
+**The cell now recovers, but the bursting team gains little,** and its worker is still full. Rotations that fill the tree follow 10 s after the burst, at about 230 kB for each device, and each costs that team seconds again.
+What is left for it is [following an epoch by a slice](viewers-follow-slices.md).
+
+## An overload still does not drain
+
+`workloads/tenfold.toml` ran once with five nodes on two processors, which its calm phase already filled. The run was void, and real-time slices of 100 ms make such sharing harsher than a slow machine is.
+
+| | Calm | Twice | After it | Ten times | 5 s after | 10 s | 20 s | 25 s |
+|---|---|---|---|---|---|---|---|---|
+| Edits a second | 5,890 | 8,442 | 10,207 | 12,199 | 4,999 | 134 | 370 | 183 |
+
+It ended with 22,242 violations. Of their boards 30 were late, none was lost, and 6,255 could not be read in time.
+Recalls and repeated batches took about 40% of the main thread, in `find_recalled` and `try_cover`. They find each record's chunk with a new iterator, and recalls wait in no queue. **That is not repaired.**
+
 ## Options that lost
 
 Only the first was built.
