@@ -169,6 +169,36 @@ fn the_disk_store_agrees_across_flushes_and_reopenings() {
     }
 }
 
+/// Such reads leave out the files whose sieves lack the id. The smaller cache has room for only some sieves.
+#[test]
+fn the_rows_of_one_id_read_alike_however_many_files_hold_them() {
+    for cache_bytes in [8 << 10, 1 << 20] {
+        let (dir, rng, mut model) =
+            (tempfile::tempdir().unwrap(), &mut Rng::seed_from_u64(1), MemoryStore::default());
+        let options = Options { tail_bytes: 1, cache_bytes, index_file_bytes: 4096, ..Options::default() };
+        let mut store = DiskStore::open(dir.path(), options, drop).unwrap().store;
+        let key = |id: u8, row: u8| [&[id; 33][..], &[row]].concat();
+        for round in 0..30 {
+            for _ in 0..100 {
+                let (key, is_put) =
+                    (key(rng.random_range(0..60), rng.random_range(0..8)), rng.random_bool(0.7));
+                for store in [&mut model as &mut dyn Store, &mut store] {
+                    if is_put { store.put(&key, vec![round; 100].into()) } else { store.delete(&key) }
+                }
+            }
+            while store.unflushed_bytes() > 0 {
+                store.commit();
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            for id in 0..64 {
+                let [first, end] = [0..4, 3..9].map(|rows| key(id, rng.random_range(rows)));
+                assert_eq!(store.scan(&first..&end, 9), model.scan(&first..&end, 9));
+                (0..9).for_each(|row| assert_eq!(store.get(&key(id, row)), model.get(&key(id, row))));
+            }
+        }
+    }
+}
+
 #[test]
 fn topics_that_begin_alike_are_kept_apart_whichever_are_read_before_a_flush() {
     let groups = [[1, 1], [1, 2], [2, 0], [3, 0], [4, 0], [5, 0]]

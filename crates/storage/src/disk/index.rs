@@ -9,30 +9,33 @@ use std::sync::Arc;
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
-use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{SeqNo, Tree};
 
 use super::Options;
 use super::compactor::{Compactor, strategy};
+use super::sieves::Runs;
 use crate::engine::backend::{Failure, Outcome, Sink};
+
+/// A flush may have to wait for so many keys to be read.
+const SIEVED_AT_ONCE: u64 = 1 << 20;
 
 /// Fields drop in order.
 pub struct Index {
     pub compactor: Compactor,
     keyspace: Keyspace,
     _database: Database,
+    sieve_bytes: u64,
 }
 
-/// The tree as it was at one moment. It holds closures because the library does not export their types.
+/// The tree as it was at one moment. It holds a closure because the library does not export its type.
 pub struct Version {
     pub bytes: u64,
     /// How many sorted runs a read may have to look into.
     pub runs: usize,
-    pub get: Getter,
+    pub files: Arc<Runs>,
     pub range: Box<dyn Fn(Range<Vec<u8>>) -> Entries + Send + Sync>,
 }
 
-type Getter = Box<dyn Fn(&[u8]) -> Outcome<Option<Slice>> + Send + Sync>;
 type Entries = Box<dyn Iterator<Item = Outcome<(Slice, Slice)>>>;
 
 impl Index {
@@ -53,11 +56,12 @@ impl Index {
             compactor: Compactor::start(keyspace.clone(), options.index_file_bytes)?,
             keyspace,
             _database: database,
+            sieve_bytes: options.cache_bytes / 2,
         })
     }
 
     /// Data enters only by ingestion, so a version's files are all there is to read.
-    pub fn version(&self) -> Version {
+    pub fn version(&self, last: Option<&Version>) -> Version {
         let (files, whole) = {
             let tree = &self.keyspace.tree;
             let whole = tree.get_version_history_lock().latest_version();
@@ -65,20 +69,21 @@ impl Index {
         };
         let bytes = files.iter_levels().map(|level| level.size()).sum();
         let runs = files.iter_levels().map(|level| level.run_count()).sum();
-        let get = move |key: &[u8]| {
-            let (hash, runs) = (Bloom::get_hash(key), files.iter_levels().flat_map(|level| level.iter()));
-            for file in runs.filter_map(|run| run.get_for_key(key)) {
-                if let Some(entry) = file.get(key, SeqNo::MAX, hash)? {
-                    return Ok((!entry.is_tombstone()).then_some(entry.value));
-                }
-            }
-            Ok(None)
-        };
+        let tables = files.iter_levels().flat_map(|level| level.iter()).map(|run| &run[..]);
+        // A start does not wait for sieves.
+        let files = Arc::new(match last {
+            Some(last) => last.files.followed_by(tables, self.sieve_bytes, SIEVED_AT_ONCE),
+            None => Runs::default().followed_by(tables, 0, 0),
+        });
+        let sieved = files.clone();
         let range = move |keys| -> Entries {
+            if let Some(entries) = sieved.narrow_range(&keys) {
+                return Box::new(entries);
+            }
             let entries = Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None);
             Box::new(entries.map(|entry| Ok(entry.map(|entry| (entry.key.user_key, entry.value))?)))
         };
-        Version { bytes, runs, get: Box::new(get), range: Box::new(range) }
+        Version { bytes, runs, files, range: Box::new(range) }
     }
 
     /// Call [`Compactor::await_room`] first.

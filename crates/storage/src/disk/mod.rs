@@ -13,6 +13,7 @@ mod index;
 mod inspection;
 mod read_ahead;
 mod readers;
+mod sieves;
 mod table;
 mod threads;
 mod upkeep;

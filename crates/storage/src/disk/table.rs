@@ -70,7 +70,7 @@ impl DiskTable {
         let writer = HeapWriter::open(heap_dir.clone())?;
         // Their folders' names are durable only once this one is synced.
         std::fs::File::open(dir)?.sync_all()?;
-        let current = Mutex::new(Reader { version: Arc::new(index.version()), lease: Arc::new(()) });
+        let current = Mutex::new(Reader { version: Arc::new(index.version(None)), lease: Arc::new(()) });
         let heap_bytes = AtomicU64::new(writer.files.values().sum());
         Ok(DiskTable {
             index,
@@ -178,7 +178,11 @@ impl DiskTable {
             let version = self.reader().version;
             for (key, place) in values {
                 // A flush may have replaced or deleted the value since it was listed.
-                if (version.get)(key)?.is_some_and(|stored| *stored == codec::encode(&Value::Heap(*place))) {
+                if version
+                    .files
+                    .get(key)?
+                    .is_some_and(|stored| *stored == codec::encode(&Value::Heap(*place)))
+                {
                     sink(key, Some(&place.read(&self.heap_dir)?))?;
                 }
             }
@@ -202,7 +206,7 @@ impl DiskTable {
 
     fn publish(&self, writer: &HeapWriter) {
         self.heap_bytes.store(writer.files.values().sum(), Relaxed);
-        let version = Arc::new(self.index.version());
+        let version = Arc::new(self.index.version(Some(&self.reader().version)));
         // Dropping a version may delete files, so that happens outside the lock.
         let _old = std::mem::replace(&mut lock(&self.current).version, version);
     }
@@ -218,7 +222,7 @@ impl DiskTable {
 impl ReadTable for DiskTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         let reader = self.reader();
-        (reader.version.get)(key)?.map(|stored| self.resolve(&stored)).transpose()
+        reader.version.files.get(key)?.map(|stored| self.resolve(&stored)).transpose()
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
