@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 
 use crate::admin::Reach;
+use crate::devices::for_devices;
 use crate::devices::entrance::Entrance;
 use crate::devices::listener::{self, Tls};
 use crate::devices::proxies::{Networks, Proxies};
@@ -39,7 +40,7 @@ pub fn start(
         |address: SocketAddr| listener::bind(address).with_context(|| format!("cannot listen on {address}"));
 
     let identity = tessellate_trust::tls::Identity::new(&home.signer.secret, &home.charter.amendments);
-    let (_, pinned) = watch::channel(Arc::new(tessellate_trust::tls::server_config(identity, None)));
+    let (_, pinned) = watch::channel(for_devices(tessellate_trust::tls::server_config(identity, None)));
     let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default()));
     let browsers =
         config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone()));

@@ -197,7 +197,7 @@ fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig
         .with_single_cert(certificates, secret)
         .with_context(|| format!("{} and {} are not a usable pair", chain.display(), key.display()))?;
     *CERTIFICATE_EXPIRY.lock().expect("nothing panics under this lock") = expiry;
-    Ok(Arc::new(config))
+    Ok(crate::devices::for_devices(config))
 }
 
 #[cfg(test)]

@@ -5,14 +5,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use indexmap::IndexMap;
 use tessellate_relay::SessionId;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::{Refusal, encode};
 
 use super::chasing::{WriteNumber, count_losses};
 use super::connection::{Connection, Ending, Scratch};
+use super::places::Places;
 use crate::report::SocketCalls;
 
 /// All the unfinished messages that are large, in all banks together.
@@ -20,7 +19,9 @@ const UNFINISHED_BYTES: usize = 512 << 20;
 const SMALL_MESSAGE_BYTES: usize = 128 << 10;
 
 pub struct Bank {
-    connections: IndexMap<SessionId, Connection, foldhash::fast::RandomState>,
+    connections: Places<Connection>,
+    /// So many of a session's lowest bits name its bank.
+    bank_bits: u32,
     unfinished_bytes: Arc<AtomicUsize>,
 }
 
@@ -72,13 +73,13 @@ pub enum Notice {
 }
 
 impl Bank {
-    pub fn new(unfinished_bytes: Arc<AtomicUsize>) -> Bank {
-        Bank { connections: IndexMap::default(), unfinished_bytes }
+    pub fn new(bank_bits: u32, unfinished_bytes: Arc<AtomicUsize>) -> Bank {
+        Bank { connections: Places::new(), bank_bits, unfinished_bytes }
     }
 
     /// Call it for several orders before carrying out any, so that their misses of the cache overlap.
     pub fn prefetch(&self, session: SessionId) {
-        prefetch_entry(&self.connections, guess_index(&self.connections, &session));
+        self.connections.prefetch(session.0 >> self.bank_bits);
     }
 
     pub fn carry_out(
@@ -88,10 +89,11 @@ impl Bank {
         scratch: &mut Scratch,
         outcome: &mut Outcome,
     ) {
+        let number = session.0 >> self.bank_bits;
         if let Order::Insert(connection) = order {
-            return drop(self.connections.insert(session, *connection));
+            return self.connections.insert(number, *connection);
         }
-        let Some(connection) = self.connections.get_mut(&session) else { return };
+        let Some(connection) = self.connections.get_mut(number) else { return };
         let (was_closing, unfinished) = (connection.is_closing(), connection.unfinished_bytes());
         let mut ending = None;
         match order {
@@ -144,7 +146,7 @@ impl Bank {
         }
         if is_gone {
             outcome.notices.push((session, Notice::Removed { was_closing: connection.is_closing() }));
-            self.connections.swap_remove(&session);
+            self.connections.remove(number);
         }
     }
 }
@@ -194,7 +196,7 @@ mod tests {
     fn two_frames(losses: u32) -> Vec<u8> {
         let ((mut connection, mut device), mut received) = (Connection::on_loopback(), Vec::new());
         connection.chasing.note_write(|| losses);
-        let (mut bank, mut scratch) = (Bank::new(Arc::default()), Scratch::new());
+        let (mut bank, mut scratch) = (Bank::new(0, Arc::default()), Scratch::new());
         let mut carry_out = |order| {
             let mut outcome = Outcome::default();
             bank.carry_out(SessionId(1), order, &mut scratch, &mut outcome);

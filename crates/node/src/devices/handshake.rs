@@ -9,7 +9,7 @@ use tokio_tungstenite::tungstenite::handshake::machine::TryParse;
 use tokio_tungstenite::tungstenite::handshake::server::{Request, create_response, write_response};
 use tokio_tungstenite::tungstenite::http::header::{CONNECTION, HeaderValue};
 
-use super::tls::Tls;
+use super::tls::{Opening, Tls};
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 const READ_BYTES: usize = 2 << 10;
@@ -22,7 +22,7 @@ pub async fn shake_hands(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     config: Option<Arc<ServerConfig>>,
 ) -> Result<Option<Tls>> {
-    let mut tls = config.map(Tls::new).transpose()?;
+    let (mut opening, mut tls) = (config.map(Opening::new).transpose()?, None);
     let (mut received, mut request) = (Vec::with_capacity(READ_BYTES), Vec::new());
     let (mut searched, mut is_plain) = (0, None);
     while !ends_head(&request[searched..]) {
@@ -31,18 +31,27 @@ pub async fn shake_hands(
         ensure!(socket.read_buf(&mut received).await? > 0, "the device hung up");
         // A method begins with a capital letter, and no TLS record does.
         let is_plain = *is_plain.get_or_insert(received[0].is_ascii_uppercase());
-        match tls.as_mut().filter(|_| !is_plain) {
+        if let Some(under_way) = opening.as_mut().filter(|_| !is_plain) {
+            let mut answer = Vec::new();
+            let is_over = under_way.take(&received, &mut answer);
+            socket.write_all(&answer).await?;
+            received.clear();
+            if is_over? {
+                tls = opening.take().map(Opening::finish).transpose()?;
+            }
+        }
+        match &mut tls {
             None => request.extend_from_slice(&received),
             Some(tls) => {
-                let mut answer = Vec::new();
-                let outcome = tls.open(&mut received, &mut request, &mut answer);
-                socket.write_all(&answer).await?;
+                let mut alert = Vec::new();
+                let outcome = tls.open(&mut received, &mut request, &mut alert);
+                socket.write_all(&alert).await?;
                 outcome?;
             }
         }
         received.clear();
     }
-    if tls.is_some() && is_plain == Some(true) {
+    if opening.is_some() {
         socket.write_all(TLS_REQUIRED).await?;
         bail!("the request came without TLS");
     }

@@ -65,7 +65,7 @@ mod tests {
 
     #[test]
     fn what_a_helper_has_read_can_be_collected_when_it_says_so() {
-        let desks: Arc<[Desk]> = Arc::new([Desk::new(Bank::new(Arc::default()))]);
+        let desks: Arc<[Desk]> = Arc::new([Desk::new(Bank::new(0, Arc::default()))]);
         let ((said, heard), mut outcome) = (mpsc::channel(), Outcome::default());
         let helpers = Helpers::start(1, &desks, move || said.send(()).unwrap()).unwrap();
         let mut device = connect(&desks[0]);
@@ -79,7 +79,7 @@ mod tests {
 
     /// Each desk has one connection, which is sent numbered frames while three helpers compete for the desks.
     fn send_through_helpers(does_main_thread_serve: bool) {
-        let desks: Arc<[Desk]> = (0..8).map(|_| Desk::new(Bank::new(Arc::default()))).collect();
+        let desks: Arc<[Desk]> = (0..8).map(|_| Desk::new(Bank::new(0, Arc::default()))).collect();
         let helpers = Helpers::start(3, &desks, || ()).unwrap();
         let (devices, mut tools): (Vec<_>, _) = (desks.iter().map(connect).collect(), Tools::new());
         for number in 0..FRAMES {

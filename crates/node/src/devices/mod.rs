@@ -11,12 +11,12 @@ pub mod entrance;
 mod handshake;
 mod helpers;
 pub mod listener;
+mod places;
 pub mod proxies;
 mod tls;
 mod websocket;
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -35,6 +35,7 @@ use connection::Connection;
 use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
 pub use listener::Accepted;
+pub use tls::for_devices;
 
 use crate::mailbox::{Input, Mailbox};
 use crate::report::SocketCalls;
@@ -45,7 +46,7 @@ const READS_PER_TURN: usize = 2_048;
 /// More sessions than this would not stay in the processor's cache until their frames come.
 const EXPECTED_PER_TURN: usize = 128;
 /// Several for each thread, so that one which starts late leaves its share to the others.
-const BANKS_PER_THREAD: usize = 4;
+const BANKS_PER_THREAD: usize = 2;
 /// Its wake-up then adds about a tenth to their cost. A call is an order, or [`BYTES_PER_CALL`] more of a write.
 const CALLS_PER_HELPER: usize = 32;
 const BYTES_PER_CALL: usize = 8 << 10;
@@ -78,8 +79,9 @@ pub struct Devices {
 
 impl Devices {
     pub fn start(helpers: usize, mailbox: Mailbox) -> io::Result<Devices> {
-        let (banks, unfinished_bytes) = (BANKS_PER_THREAD * (helpers + 1), Arc::default());
-        let desks = (0..banks).map(|_| Desk::new(Bank::new(Arc::clone(&unfinished_bytes)))).collect();
+        let (banks, unfinished_bytes) = ((BANKS_PER_THREAD * helpers).next_power_of_two(), Arc::default());
+        let bank = || Bank::new(banks.ilog2(), Arc::clone(&unfinished_bytes));
+        let desks = (0..banks).map(|_| Desk::new(bank())).collect();
         Ok(Devices {
             calls: SocketCalls::default(),
             helpers: Helpers::start(helpers, &desks, move || mailbox.post(Input::DevicesRead))?,
@@ -197,8 +199,7 @@ impl Devices {
 
     fn order(&mut self, session: SessionId, order: Order) {
         self.ordered_calls += 1;
-        let hash = foldhash::quality::FixedState::default().hash_one(session) as usize;
-        self.orders[hash % self.desks.len()].push((session, order));
+        self.orders[session.0 as usize & (self.desks.len() - 1)].push((session, order));
     }
 
     /// Leaves the orders at their desks, and wakes as many helpers as they fill.
