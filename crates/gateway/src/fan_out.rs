@@ -65,10 +65,9 @@ impl Gateway {
                         .release
                         .features
                         .contains(Features::BRIEF)
-                        .then(|| Short::of_saved(&message))
+                        .then(|| Short::of_saved(&message, &mut cx.arena))
                         .flatten();
-                    let message = short.map_or(message, |short| cx.arena.encode(&ToDevice::Short(short)));
-                    self.reply(cx, id, pace, &message);
+                    self.reply(cx, id, pace, &short.unwrap_or(message));
                 }
             }
             Down::Join { session, topic } => {

@@ -19,6 +19,8 @@ pub struct UsedOwner {
     restarts: u8,
     /// Those that it was asked about, in order.
     shards: SmallVec<[u16; 8]>,
+    /// One of those, which spares most edits a look at the rest.
+    last_shard: Option<u16>,
 }
 
 impl UsedOwner {
@@ -43,12 +45,13 @@ impl Session {
     /// Returns the session's name there.
     pub fn note_request(&mut self, id: SessionId, owner: NodeId, request: &Request) -> u64 {
         let index = self.owners.iter().position(|used| used.node == owner).unwrap_or_else(|| {
-            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: SmallVec::new() });
+            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: SmallVec::new(), last_shard: None });
             self.owners.len() - 1
         });
         let used = &mut self.owners[index];
         for shard in request.topics().map(|topic| topic.shard()) {
-            if let Err(place) = used.shards.binary_search(&shard.0) {
+            if used.last_shard.replace(shard.0) != Some(shard.0)
+                && let Err(place) = used.shards.binary_search(&shard.0) {
                 used.shards.insert(place, shard.0);
             }
         }

@@ -14,6 +14,8 @@ use crate::timers::TRAFFIC_PERIOD;
 
 const KEYS: usize = 4096;
 const LISTED: usize = 1000;
+/// One at a time, each would find the table gone from the processor's cache.
+const COUNTED_AT_ONCE: usize = 512;
 
 /// Bytes in this period and the one before it, the heaviest first. A count may be too low, but never too high.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -25,6 +27,7 @@ pub struct Heaviest {
 pub struct HeavyHitters<K> {
     current: Map<K, Counter>,
     previous: Map<K, Counter>,
+    uncounted: Vec<(K, usize)>,
     period_began: Time,
 }
 
@@ -38,12 +41,27 @@ struct Counter {
 
 impl<K> Default for HeavyHitters<K> {
     fn default() -> HeavyHitters<K> {
-        HeavyHitters { current: Map::default(), previous: Map::default(), period_began: Time::default() }
+        let (current, previous, uncounted, period_began) = Default::default();
+        HeavyHitters { current, previous, uncounted, period_began }
     }
 }
 
 impl<K: Copy + Ord + Hash> HeavyHitters<K> {
+    #[inline]
     pub fn count(&mut self, key: K, bytes: usize) {
+        self.uncounted.push((key, bytes));
+        if self.uncounted.len() == COUNTED_AT_ONCE {
+            self.catch_up();
+        }
+    }
+
+    fn catch_up(&mut self) {
+        let mut uncounted = std::mem::take(&mut self.uncounted);
+        uncounted.drain(..).for_each(|(key, bytes)| self.add(key, bytes));
+        self.uncounted = uncounted;
+    }
+
+    fn add(&mut self, key: K, bytes: usize) {
         let counter = self.current.entry(key).or_default();
         counter.bytes += bytes as u64;
         counter.credit += bytes as u64;
@@ -58,12 +76,14 @@ impl<K: Copy + Ord + Hash> HeavyHitters<K> {
     }
 
     pub fn age(&mut self, now: Time) {
+        self.catch_up();
         if now - self.period_began >= TRAFFIC_PERIOD {
             (self.previous, self.period_began) = (std::mem::take(&mut self.current), now);
         }
     }
 
-    pub fn heaviest(&self) -> Vec<(K, u64)> {
+    pub fn heaviest(&mut self) -> Vec<(K, u64)> {
+        self.catch_up();
         let mut sums: BTreeMap<K, u64> = BTreeMap::new();
         for (key, counter) in self.current.iter().chain(self.previous.iter()) {
             *sums.entry(*key).or_default() += counter.bytes;

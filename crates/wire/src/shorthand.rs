@@ -9,7 +9,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+use crate::buffers::Arena;
+use crate::codec::{Fields, encode_into};
 use crate::device::ToDevice;
 use crate::log::{Head, LogId, Records, Run};
 use crate::merkle::Proof;
@@ -69,15 +72,37 @@ struct Thread<End> {
 }
 
 impl Short {
-    /// If the encoded message is a [`ToDevice::Saved`]. Its receipts must be for its records' root.
-    pub fn of_saved(message: &[u8]) -> Option<Short> {
-        const SAVED: usize = 10;
-        crate::framing::variant_of(message).filter(|variant| *variant == SAVED)?;
-        let Ok(ToDevice::Saved(SavedProof { records, receipts })) = crate::decode(message) else {
-            return None;
+    /// The places of [`ToDevice::Short`] and of [`Short::Saved`] in their enums.
+    pub const SAVED: [u8; 2] = [24, 4];
+
+    /// The encoded short form, if the message is a [`ToDevice::Saved`]. Its receipts must be for its records' root.
+    /// It cuts the roots out of the bytes, since decoding a proof takes three allocations.
+    pub fn of_saved(message: &[u8], arena: &mut Arena) -> Option<Bytes> {
+        const LONG: u64 = 10;
+        let mut frame = Fields(message);
+        let mut fields = Fields(frame.bytes()?);
+        fields.number().filter(|variant| *variant == LONG && frame.0.is_empty())?;
+        let (mut kept, mut piece) = (SmallVec::<[&[u8]; 8]>::from_slice(&[&Short::SAVED]), fields.0);
+        let skip_list = |fields: &mut Fields, skip: fn(&mut Fields) -> Option<()>| {
+            (0..fields.number()?).try_for_each(|_| skip(fields))
         };
-        let shorten = |Stored { except, stale, .. }| Leaves { except, stale };
-        Some(Short::Saved { records, receipts: restate(receipts, shorten) })
+        let _leaf_count = fields.number()?;
+        skip_list(&mut fields, |leaf| leaf.number().and(leaf.bytes()).map(drop))?;
+        skip_list(&mut fields, |sibling| sibling.bytes().map(drop))?;
+        for _receipt in 0..fields.number()? {
+            kept.push(&piece[..piece.len() - fields.0.len()]);
+            let _root = fields.bytes()?;
+            piece = fields.0;
+            for _except_and_stale in 0..2 {
+                skip_list(&mut fields, |leaf| leaf.number().map(drop))?;
+            }
+            let (_relay, _key, _signature) = (fields.number()?, fields.number()?, fields.bytes()?);
+        }
+        kept.push(&piece[..piece.len() - fields.0.len()]);
+        Some(arena.write(message.len() + 1, |short| {
+            encode_into(&kept.iter().map(|piece| piece.len()).sum::<usize>(), short);
+            kept.iter().for_each(|piece| short.extend_from_slice(piece));
+        }))
     }
 }
 
@@ -287,10 +312,12 @@ mod tests {
         };
         let receipts = RelayId::ALL[..2].iter().copied().map(sign).collect();
         let saved = ToDevice::Saved(SavedProof { records: tree.prove(&[7]), receipts });
-        let short = ToDevice::Short(Short::of_saved(&encode(&saved)).unwrap());
-        assert_eq!(encode(&saved).len() - encode(&short).len(), 65);
-        assert_eq!(Short::of_saved(&encode(&short)), None);
-        assert_eq!(read(&mut Reader::default(), short, None), Some(saved));
+        let (long, arena) = (encode(&saved), &mut Arena::default());
+        let short = Short::of_saved(&long, arena).unwrap();
+        assert_eq!(long.len() - short.len(), 65);
+        assert_eq!(Short::of_saved(&short, arena), None);
+        assert!((0..long.len()).all(|cut| Short::of_saved(&long[..cut], arena).is_none()));
+        assert_eq!(read(&mut Reader::default(), crate::decode(&short).unwrap(), None), Some(saved));
     }
 
     #[test]

@@ -4,14 +4,17 @@
 //! A tick costs a socket write for each viewer, however many cursors it carries. So it comes as late as the
 //! oldest move allows, unless an edit is about to make those writes anyway.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use indexmap::IndexMap;
+use smallvec::SmallVec;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::buffers::Arena;
+use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::Records;
+use tessellate_wire::prefetch::prefetch_entry;
 use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, DeviceId, Map, RelayId, Time};
@@ -31,17 +34,19 @@ const USUAL_BYTES: usize = 256;
 const TICK_BYTES: usize = 12 << 10;
 /// From each relay, so that one which lies can delay the others' states but not displace them.
 const HELD_BYTES: usize = 256 << 10;
+/// Looking at so many cursors misses the processor's cache less often than hashing does.
+const FEW: usize = 8;
 
 /// A device, and the relay that took its states.
 type Source = (RelayId, DeviceId);
 
 #[derive(Default)]
 pub struct Cursors {
-    held: Map<Source, Cursor>,
+    held: IndexMap<Source, Cursor, MapHasher>,
     authors: Map<(RelayId, BaseName), DeviceId>,
     held_bytes: [usize; RELAYS],
-    /// The longest waiting first.
-    waiting: VecDeque<Source>,
+    /// Places in `held`, the longest waiting first.
+    waiting: SmallVec<[usize; 4]>,
     /// When the oldest move that waits has waited for a tick.
     wanted_by: Time,
     released_at: Time,
@@ -56,12 +61,12 @@ pub struct Cursors {
 }
 
 struct Cursor {
-    header: Header,
+    relay: RelayId,
     name: BaseName,
     base: Box<[u8]>,
     came_at: Time,
     /// Empty until there is one.
-    patch: Vec<u8>,
+    patch: SmallVec<[u8; 128]>,
     patch_number: u32,
     session: Option<u64>,
     is_waiting: bool,
@@ -104,10 +109,14 @@ impl<'a> State<'a> {
 
 impl Cursor {
     fn records(&self, with_base: bool) -> impl Iterator<Item = &[u8]> {
-        [&self.base[..], &self.patch]
+        [&self.base[..], &self.patch[..]]
             .into_iter()
             .skip((!with_base).into())
             .filter(|record| !record.is_empty())
+    }
+
+    fn is_older_than(&self, new: &Header) -> bool {
+        Header::of(&self.base).is_none_or(|held| held.stream != new.stream || held.sequence < new.sequence)
     }
 
     fn bytes(&self) -> usize {
@@ -120,12 +129,17 @@ impl Cursors {
         (!self.waiting.is_empty()).then(|| self.wanted_by.max(self.rests_until))
     }
 
+    pub fn prefetch_held(&self) {
+        (0..self.held.len().min(FEW / 2)).for_each(|place| prefetch_entry(&self.held, place));
+    }
+
     /// Whose state it is, or else the base that it would take to tell.
     pub fn author_of(cursors: Option<&Cursors>, relay: RelayId, form: Form) -> Result<DeviceId, BaseName> {
         match form {
             Form::Base(header, _) => Ok(header.author),
             Form::Patch(base, _) => {
-                cursors.and_then(|cursors| cursors.authors.get(&(relay, base))).copied().ok_or(base)
+                let held = cursors.and_then(|cursors| cursors.held.get_index(cursors.place_of(relay, base)?));
+                held.map(|((_, author), _)| *author).ok_or(base)
             }
         }
     }
@@ -139,15 +153,14 @@ impl Cursors {
         stretch: u32,
         now: Time,
     ) {
-        let held = self.held.get(&source);
+        let (count, place) = match state.form {
+            Form::Base(..) => (self.held.len(), self.held.get_index_of(&source)),
+            Form::Patch(base, _) => (self.held.len(), self.place_of(relay, base)),
+        };
+        let held = place.map(|place| &self.held[place]);
         let is_waiting = held.is_some_and(|held| held.is_waiting);
         let (is_newer, replaced_bytes) = match state.form {
-            Form::Base(new, _) => (
-                held.is_none_or(|held| {
-                    held.header.stream != new.stream || held.header.sequence < new.sequence
-                }),
-                held.map_or(0, Cursor::bytes),
-            ),
+            Form::Base(new, _) => (held.is_none_or(|held| held.is_older_than(&new)), held.map_or(0, Cursor::bytes)),
             Form::Patch(_, number) => {
                 held.map_or((false, 0), |held| (held.patch_number < number, held.patch.len()))
             }
@@ -167,17 +180,20 @@ impl Cursors {
         let is_quiet = now - self.released_at > 2 * tick;
         let wanted_by = if is_quiet { now } else { now + tick.saturating_sub(state.waited) };
         self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
+        // Making room may have moved it.
+        let place = if self.held.len() == count { place } else { self.held.get_index_of(&source) };
+        let place = place.unwrap_or(self.held.len());
         if !is_waiting {
-            self.waiting.push_back(source);
+            self.waiting.push(place);
         }
         match state.form {
-            Form::Base(header, name) => {
+            Form::Base(_, name) => {
                 let cursor = Cursor {
-                    header,
+                    relay,
                     name,
                     base: state.record.into(),
                     came_at: now,
-                    patch: Vec::new(),
+                    patch: SmallVec::new(),
                     patch_number: 0,
                     session: state.session,
                     is_waiting: true,
@@ -189,10 +205,8 @@ impl Cursors {
                 self.authors.insert((relay, name), author);
             }
             Form::Patch(_, number) => {
-                let cursor = self.held.get_mut(&source).expect("the patch is newer than its own");
-                state.record.clone_into(&mut cursor.patch);
-                // Only its length counts against the limit.
-                cursor.patch.shrink_to(2 * cursor.patch.len());
+                let cursor = &mut self.held[place];
+                cursor.patch = SmallVec::from_slice(state.record);
                 cursor.patch_number = number;
                 (cursor.session, cursor.is_waiting) = (state.session, true);
             }
@@ -206,14 +220,18 @@ impl Cursors {
         if now < self.rests_until || (wait_ms > 0 && must_wait()) {
             return None;
         }
-        let mut only_author = self.held[&self.waiting[0]].session;
+        let mut only_author = self.held[self.waiting[0]].session;
         let records = arena.write(TICK_BYTES.min(USUAL_BYTES * self.waiting.len()), |records| {
-            while let Some(source) = self.waiting.pop_front_if(|_| records.len() < TICK_BYTES) {
-                let cursor = self.held.get_mut(&source).expect("one that waits is not forgotten");
+            self.waiting.retain(|place| {
+                if records.len() >= TICK_BYTES {
+                    return true;
+                }
+                let cursor = &mut self.held[*place];
                 cursor.records(!cursor.is_base_shown).for_each(|record| Records::push(records, record));
                 (cursor.is_waiting, cursor.is_base_shown) = (false, true);
                 only_author = only_author.filter(|session| cursor.session == Some(*session));
-            }
+                false
+            });
         });
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
         (self.released_at, self.rests_until) =
@@ -266,11 +284,18 @@ impl Cursors {
     }
 
     fn named(&self, relay: RelayId, name: BaseName) -> Option<&Cursor> {
-        self.held.get(&(relay, *self.authors.get(&(relay, name))?))
+        self.place_of(relay, name).map(|place| &self.held[place])
+    }
+
+    fn place_of(&self, relay: RelayId, name: BaseName) -> Option<usize> {
+        match self.held.len() <= FEW {
+            true => self.held.values().position(|cursor| (cursor.relay, cursor.name) == (relay, name)),
+            false => self.held.get_index_of(&(relay, *self.authors.get(&(relay, name))?)),
+        }
     }
 
     fn has_more_waiting_than(&self, bytes: usize) -> bool {
-        let cursors = self.waiting.iter().map(|source| &self.held[source]);
+        let cursors = self.waiting.iter().map(|place| &self.held[*place]);
         let mut records = cursors.flat_map(|cursor| cursor.records(!cursor.is_base_shown));
         records.try_fold(bytes, |left, record| left.checked_sub(record.len())).is_none()
     }
@@ -291,7 +316,9 @@ impl Cursors {
     }
 
     fn forget(&mut self, source @ (relay, _): Source) {
-        if let Some(cursor) = self.held.remove(&source) {
+        if let Some((place, _, cursor)) = self.held.swap_remove_full(&source) {
+            assert!(!cursor.is_waiting, "one that waits is not forgotten");
+            self.waiting.iter_mut().filter(|moved| **moved == self.held.len()).for_each(|moved| *moved = place);
             self.held_bytes[relay.index()] -= cursor.bytes();
             self.authors.remove(&(relay, cursor.name));
         }

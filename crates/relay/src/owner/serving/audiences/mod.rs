@@ -135,6 +135,9 @@ impl Audiences {
                     audience.shorthand.prefetch();
                 }
             }
+            (_, Some((_, audience))) if !is_for_records => {
+                audience.cursors.iter().for_each(|cursors| cursors.prefetch_held())
+            }
             _ => {}
         }
     }
