@@ -45,13 +45,19 @@ impl Session {
     /// Returns the session's name there.
     pub fn note_request(&mut self, id: SessionId, owner: NodeId, request: &Request) -> u64 {
         let index = self.owners.iter().position(|used| used.node == owner).unwrap_or_else(|| {
-            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: SmallVec::new(), last_shard: None });
+            self.owners.push(UsedOwner {
+                node: owner,
+                restarts: self.restarts,
+                shards: SmallVec::new(),
+                last_shard: None,
+            });
             self.owners.len() - 1
         });
         let used = &mut self.owners[index];
         for shard in request.topics().map(|topic| topic.shard()) {
             if used.last_shard.replace(shard.0) != Some(shard.0)
-                && let Err(place) = used.shards.binary_search(&shard.0) {
+                && let Err(place) = used.shards.binary_search(&shard.0)
+            {
                 used.shards.insert(place, shard.0);
             }
         }

@@ -21,8 +21,9 @@ use crate::devices::entrance::Entrance;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input, Inputs};
 use crate::orders::Orders;
+use crate::pace::Pace;
 use crate::report::Effort;
-use crate::timers::{ANNOUNCEMENT, BACKLOG_TURN, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
+use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files, newest};
@@ -59,6 +60,7 @@ pub struct Driver {
     run: u32,
     started: Instant,
     space: DiskSpace,
+    pace: Pace,
     last_turn: Duration,
     has_unread_inputs: bool,
     leaving: Option<Leaving>,
@@ -111,6 +113,7 @@ impl Driver {
         Driver {
             core,
             abridging: Abridging::default(),
+            pace: Pace::new(Duration::from_micros(home.config.tuning.turn_us.into()), started),
             parts,
             boot,
             run: u32::from_le_bytes(files::random()),
@@ -131,8 +134,9 @@ impl Driver {
     pub fn run(mut self) -> io::Result<Exit> {
         self.parts.trunks.call_siblings(Instant::now());
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let mut due = self.core.deadline();
         loop {
-            match self.parts.poll.poll(&mut events, Some(self.wait())) {
+            match self.parts.poll.poll(&mut events, Some(self.wait(due))) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
@@ -144,7 +148,8 @@ impl Driver {
                 drop(self.core.stop());
                 return Ok(exit);
             }
-            self.rest(now);
+            due = self.core.deadline();
+            self.rest(now, due <= self.time(now));
         }
     }
 
@@ -162,30 +167,23 @@ impl Driver {
     }
 
     /// Lets arrivals gather while the node is busy. Only the node's own threads can interrupt, mostly with a sync's end.
-    fn rest(&mut self, last_turn: Instant) {
+    fn rest(&mut self, last_turn: Instant, has_backlog: bool) {
         let beat = self.started + (self.core.next_beat() - Time(0));
-        let usual = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
-        let mut spacing = usual * self.core.turn_stretch();
-        // The scheduler's grants are for each turn, so a longer rest would serve what waits more slowly.
-        if self.core.deadline() <= self.time(last_turn) {
-            spacing = spacing.min(BACKLOG_TURN);
-        }
-        let soon = beat.min(last_turn + spacing);
-        soon.checked_duration_since(Instant::now()).into_iter().for_each(|left| self.parts.inputs.rest(left));
+        self.parts.inputs.rest(self.pace.next_turn(last_turn, beat, self.core.turn_stretch(), has_backlog));
     }
 
     fn time(&self, instant: Instant) -> Time {
         Time((instant - self.started).as_micros() as u64)
     }
 
-    fn wait(&self) -> Duration {
+    fn wait(&self, due: Time) -> Duration {
         if self.has_unread_inputs {
             return Duration::ZERO;
         }
         let now = Instant::now();
         let sockets = [self.parts.devices.deadline(now), self.parts.trunks.deadline()];
         let waits = sockets.into_iter().flatten().map(|deadline| deadline.saturating_duration_since(now));
-        waits.fold(self.core.deadline() - self.time(now), Duration::min)
+        waits.fold(due - self.time(now), Duration::min)
     }
 
     fn take_turn(&mut self, now: Instant, events: &Events) {
@@ -207,6 +205,7 @@ impl Driver {
         self.parts.devices.begin_reading(now);
         let arrivals = [self.read_trunks(now), devices_since];
         let oldest = now - arrivals.into_iter().flatten().min().unwrap_or(now);
+        let oldest = oldest.saturating_sub(self.pace.chosen_wait(self.core.turn_stretch()));
         self.core.set_lag(Lag { oldest, last_turn: self.last_turn });
         self.parts.devices.finish_reading(&mut self.core, now);
         self.end_turn(now);
@@ -230,6 +229,7 @@ impl Driver {
         self.turns += 1;
         self.last_turn = now.elapsed();
         self.busy += self.last_turn;
+        self.pace.note_turn(now, self.last_turn);
         if now >= self.charter_checked_at + GAUGE_EVERY {
             self.charter_checked_at = now;
             if !self.parts.home.is_charter_stored() && self.parts.home.store_charter().is_ok() {

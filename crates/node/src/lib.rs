@@ -21,6 +21,7 @@ mod memory;
 mod metrics;
 pub mod newest;
 mod orders;
+mod pace;
 mod process;
 pub mod report;
 mod services;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -62,10 +63,14 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    /// Ends early only for an input that edits wait for. A turn of its own for each new connection would cost more
-    /// than the connection.
-    pub fn rest(&self, span: Duration) {
-        _ = self.rings.recv_timeout(span);
+    /// Ends before the end of `until` only for an input that edits wait for. A turn of its own for each new connection
+    /// would cost more than the connection.
+    pub fn rest(&self, until: Range<Instant>) {
+        let left = |until: Instant| until.checked_duration_since(Instant::now());
+        if let Some(span) = left(until.end).filter(|_| !until.is_empty()) {
+            _ = self.rings.recv_timeout(span);
+        }
+        left(until.start).into_iter().for_each(std::thread::sleep);
     }
 
     pub fn take(&self, most: usize) -> Vec<Input> {

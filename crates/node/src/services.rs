@@ -9,8 +9,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 
 use crate::admin::Reach;
-use crate::devices::for_devices;
 use crate::devices::entrance::Entrance;
+use crate::devices::for_devices;
 use crate::devices::listener::{self, Tls};
 use crate::devices::proxies::{Networks, Proxies};
 use crate::mailbox::{Input, Mailbox};

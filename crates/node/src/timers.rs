@@ -41,8 +41,12 @@ pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
 pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
 /// After a turn that left work waiting: the next begins, if `tuning.turn_us` has not brought it already.
 pub const BACKLOG_TURN: Duration = Duration::from_millis(1);
+/// A node decides again whether it is too busy for turns between beats.
+pub const PACE_REVIEWED_EVERY: Duration = Duration::from_millis(250);
 /// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
+/// A node that is at work moves its code, and the parts of its memory that have stayed full, to huge pages.
+pub const GATHER_PAGES_EVERY: Duration = Duration::from_secs(4);
 /// An idle node writes to its disk, to see that it still syncs. One without any trunk calls another node.
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// A trunk's short names may start afresh, if there is no room for more. Frames with the ones before have arrived by then.

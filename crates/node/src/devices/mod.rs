@@ -48,7 +48,10 @@ const EXPECTED_PER_TURN: usize = 128;
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 2;
 /// Its wake-up then adds about a tenth to their cost. A call is an order, or [`BYTES_PER_CALL`] more of a write.
-const CALLS_PER_HELPER: usize = 32;
+const CALLS_FOR_A_HELPER: usize = 32;
+/// A millisecond's worth. A further helper only shortens the wait for the last of them, and so does one for reads, which
+/// may cost the main thread another turn.
+const CALLS_PER_HELPER: usize = 96;
 const BYTES_PER_CALL: usize = 8 << 10;
 /// A buffer of messages that has grown beyond this is given back.
 const KEPT_FRAME_BYTES: usize = 1 << 20;
@@ -180,7 +183,7 @@ impl Devices {
             self.order(session, Order::Chase(write));
         }
         let is_late = now.elapsed() > LONG_TURN;
-        self.hand_over(if is_late { CALLS_PER_HELPER / 2 } else { CALLS_PER_HELPER });
+        self.hand_over(if is_late { CALLS_FOR_A_HELPER / 2 } else { CALLS_FOR_A_HELPER });
         self.go_round(core, now, !self.is_helped);
     }
 
@@ -202,15 +205,16 @@ impl Devices {
         self.orders[session.0 as usize & (self.desks.len() - 1)].push((session, order));
     }
 
-    /// Leaves the orders at their desks, and wakes as many helpers as they fill.
-    fn hand_over(&mut self, calls_per_helper: usize) {
+    /// Leaves the orders at their desks, and wakes helpers if there are enough.
+    fn hand_over(&mut self, least_calls: usize) {
         let (calls, now) = (std::mem::take(&mut self.ordered_calls), Instant::now());
         for (index, orders) in self.orders.iter_mut().enumerate().filter(|(_, orders)| !orders.is_empty()) {
             if self.desks[index].leave(orders) {
                 self.awaited[index] = Some(now);
             }
         }
-        self.is_helped = self.helpers.wake(calls / calls_per_helper) > 0;
+        self.is_helped =
+            calls >= least_calls && self.helpers.wake(1 + (calls - least_calls) / CALLS_PER_HELPER) > 0;
     }
 
     fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {

@@ -25,7 +25,9 @@ impl<T> Places<T> {
         if self.displaced.len() > self.places.len() / 32 {
             let places = (0..2 * self.places.len()).map(|_| Place(None)).collect();
             let placed = std::mem::replace(&mut self.places, places).into_iter().filter_map(|place| place.0);
-            placed.chain(std::mem::take(&mut self.displaced)).for_each(|(number, value)| self.put(number, value));
+            placed
+                .chain(std::mem::take(&mut self.displaced))
+                .for_each(|(number, value)| self.put(number, value));
         }
     }
 

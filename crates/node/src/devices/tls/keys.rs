@@ -64,7 +64,10 @@ impl Keys {
 
     fn next_nonce(&mut self) -> Nonce {
         let mut nonce = self.iv;
-        nonce[NONCE_LEN - 8..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, with)| *byte ^= with);
+        nonce[NONCE_LEN - 8..]
+            .iter_mut()
+            .zip(self.sequence.to_be_bytes())
+            .for_each(|(byte, with)| *byte ^= with);
         self.sequence += 1;
         Nonce::assume_unique_for_key(nonce)
     }

@@ -65,7 +65,11 @@ impl Opening {
 }
 
 /// Goes as far as `input` allows, and returns how much of it rustls has done with.
-fn advance(connection: &mut UnbufferedServerConnection, input: &mut [u8], out: &mut Vec<u8>) -> Result<usize> {
+fn advance(
+    connection: &mut UnbufferedServerConnection,
+    input: &mut [u8],
+    out: &mut Vec<u8>,
+) -> Result<usize> {
     let mut used = 0;
     loop {
         let UnbufferedStatus { discard, state } = connection.process_tls_records(&mut input[used..]);

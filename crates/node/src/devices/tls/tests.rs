@@ -28,7 +28,8 @@ fn pair_with(
     provider.cipher_suites.remove((!wants_chacha).into());
     let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let pinned = Arc::new(Pinned::from(key.public()));
-    let mut config = builder.unwrap().dangerous().with_custom_certificate_verifier(pinned).with_no_client_auth();
+    let mut config =
+        builder.unwrap().dangerous().with_custom_certificate_verifier(pinned).with_no_client_auth();
     config.max_fragment_size = record_bytes;
     let mut device = ClientConnection::new(config.into(), SERVER_NAME.try_into().unwrap()).unwrap();
     device.set_buffer_limit(None);
@@ -181,7 +182,9 @@ fn a_record_that_breaks_a_rule_ends_the_connection_with_its_alert() {
 #[test]
 fn a_bad_header_is_refused_before_its_body_has_come() {
     use AlertDescription::*;
-    for (mut header, alert) in [(*b"\x17\x03\x03\x41\x01", RecordOverflow), (*b"\x14\x03\x03\0\x01", UnexpectedMessage)] {
+    for (mut header, alert) in
+        [(*b"\x17\x03\x03\x41\x01", RecordOverflow), (*b"\x14\x03\x03\0\x01", UnexpectedMessage)]
+    {
         let ((mut device, mut relay), mut out) = (pair(false), Vec::new());
         assert!(relay.open(&mut header, &mut Vec::new(), &mut out).is_err());
         assert_eq!(hear(&mut device, &out), Err(Error::AlertReceived(alert)));

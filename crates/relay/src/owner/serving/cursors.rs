@@ -160,7 +160,9 @@ impl Cursors {
         let held = place.map(|place| &self.held[place]);
         let is_waiting = held.is_some_and(|held| held.is_waiting);
         let (is_newer, replaced_bytes) = match state.form {
-            Form::Base(new, _) => (held.is_none_or(|held| held.is_older_than(&new)), held.map_or(0, Cursor::bytes)),
+            Form::Base(new, _) => {
+                (held.is_none_or(|held| held.is_older_than(&new)), held.map_or(0, Cursor::bytes))
+            }
             Form::Patch(_, number) => {
                 held.map_or((false, 0), |held| (held.patch_number < number, held.patch.len()))
             }
@@ -318,7 +320,10 @@ impl Cursors {
     fn forget(&mut self, source @ (relay, _): Source) {
         if let Some((place, _, cursor)) = self.held.swap_remove_full(&source) {
             assert!(!cursor.is_waiting, "one that waits is not forgotten");
-            self.waiting.iter_mut().filter(|moved| **moved == self.held.len()).for_each(|moved| *moved = place);
+            self.waiting
+                .iter_mut()
+                .filter(|moved| **moved == self.held.len())
+                .for_each(|moved| *moved = place);
             self.held_bytes[relay.index()] -= cursor.bytes();
             self.authors.remove(&(relay, cursor.name));
         }
