@@ -10,8 +10,8 @@ use crate::timers::{BACKLOG_TURN, PACE_REVIEWED_EVERY};
 
 /// The shares of its time in turns from which a node is busy, and below which it no longer is. Fewer turns take about
 /// a third less, since helpers then get the writes.
-const BUSY_FROM: f32 = 0.4;
-const BUSY_UNTIL: f32 = 0.2;
+const BUSY_FROM: f32 = 0.55;
+const BUSY_UNTIL: f32 = 0.3;
 
 pub struct Pace {
     usual: Duration,
@@ -83,6 +83,6 @@ mod tests {
             }
             pace.next_turn(now, now + 5 * MS, 1, false).is_empty()
         };
-        assert_eq!([30, 50, 30, 10, 30].map(&mut waits_for_beat_at), [false, true, true, false, false]);
+        assert_eq!([45, 65, 45, 20, 45].map(&mut waits_for_beat_at), [false, true, true, false, false]);
     }
 }
