@@ -27,3 +27,8 @@ Five seconds of all nodes' counters, and profiles of 19, showed this of a millio
 - The median main thread was 100% busy, with 680 messages about epochs and 300 lookups a second. Reads of the store's index were the largest part of its profile.
 - 27 of 160 nodes called themselves slow at one moment, although all were short of time.
 - The median node had 65 trunks, and one in ten had over 107, where closed cells need 35.
+
+## An eighth first
+
+Since then nodes take fewer turns, send to peers from a thread of their own, excuse far peers from signing and send fewer devices away. Each was measured on one crowded machine, with one cell.
+Do they hold on machines whose hosts take time, and does the new start work? A second whole takes nearly all that is left of the budget, so an eighth answers that first.
