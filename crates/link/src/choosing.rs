@@ -60,6 +60,7 @@ impl Link {
             if self.relay() == Some(connection.node.relay) && !self.is_in_trouble(now) {
                 self.swapped_at = Some(now);
             }
+            self.move_reason = self.reason_to_move(connection.node, now);
             self.adopt(connection, federation, now, rng);
         }
         best.is_some()

@@ -16,6 +16,7 @@ mod connection;
 mod consulting;
 mod gateways;
 mod output;
+mod reasons;
 mod relays;
 mod session;
 mod shunning;
@@ -38,6 +39,7 @@ use self::backoff::Backoff;
 use self::connection::Connection;
 use self::gateways::Gateways;
 pub use self::output::{ConnectionId, Connectivity, Output};
+pub use self::reasons::MoveReason;
 use self::relays::{Latencies, Relays};
 use self::session::Session;
 pub use self::session::Trouble;
@@ -66,6 +68,7 @@ pub struct Link {
     spreading: Spreading,
     bridging: bridging::Bridging,
     swapped_at: Option<Time>,
+    move_reason: MoveReason,
     /// A connection that is open only for `questions`.
     consultant: Option<Connection>,
     /// The groups whose epoch a second relay is to be asked for, and when the last was added.

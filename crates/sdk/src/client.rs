@@ -136,6 +136,11 @@ impl Client {
         self.shared.read(|state| Ok(state.device.connectivity()))
     }
 
+    #[doc(hidden)]
+    pub fn move_reason(&self) -> Result<crate::MoveReason> {
+        self.shared.read(|state| Ok(state.device.move_reason()))
+    }
+
     /// `false` drops the connection and makes no other until this is called with `true`, which dials at once.
     pub fn set_online(&self, is_online: bool) -> Result<()> {
         self.shared.act(|state| {

@@ -177,6 +177,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.link.connectivity()
     }
 
+    /// Why the device came to its session.
+    pub fn move_reason(&self) -> crate::MoveReason {
+        self.core.context.link.move_reason()
+    }
+
     /// That of the gateway in use, which says what may be asked of it.
     pub fn relay_release(&self) -> Option<tessellate_wire::Release> {
         self.core.context.link.release()

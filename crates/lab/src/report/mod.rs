@@ -174,9 +174,9 @@ fn figures(tally: &PeriodTally, seconds: f64) -> Value {
         "seconds": seconds,
         "groups": tally.total(Count::Groups),
         "devices_connected": tally.total(Count::DevicesConnected),
-        "devices_away": tally.total(Count::DevicesAway),
+        "devices_away": tally.away.values().sum::<u64>(),
         "dials": tally.total(Count::Dials),
-        "moves": tally.total(Count::Moves),
+        "moves": tally.moves.values().sum::<u64>(),
         "full_device_share": total(Count::FullBoards) / total(Count::Boards).max(1.0),
         "edits_per_s": round(total(Count::EditsSaved) / seconds),
         "deliveries_per_s": round(total(Count::Deliveries) / seconds),
@@ -204,6 +204,7 @@ fn figures(tally: &PeriodTally, seconds: f64) -> Value {
         "nodes": nodes.collect::<Map<_, _>>(),
         "time": time_spent::figures(tally, seconds),
     });
+    (keys["moves_by_reason"], keys["away_by_reason"]) = (json!(tally.moves), json!(tally.away));
     for wait in Wait::ALL {
         keys[wait.key()] = tally.latency(wait).summary();
     }

@@ -54,6 +54,13 @@ const SLOWEST: &[Column] = &[
     ("Both", |of| commonest(&of["time"]["slowest"]["causes"])),
 ];
 
+const MOVES: &[Column] = &[
+    ("Moves", |of| by_reason(&of["moves_by_reason"])),
+    ("Devices away at its end", |of| by_reason(&of["away_by_reason"])),
+    ("Dials", |of| of["dials"].to_string()),
+    ("Sessions restarted", |of| of["to_devices"]["restart"]["messages"].as_u64().unwrap_or(0).to_string()),
+];
+
 const WORKERS: &[Column] = &[
     ("Timed", |of| format!("{} of {}", of["time"]["workers"]["timed"], of["time"]["workers"]["count"])),
     ("Seen at p99, ms", |of| spread(&of["time"]["workers"]["seen_excess_p99_ms"], 1.0)),
@@ -61,7 +68,7 @@ const WORKERS: &[Column] = &[
     ("Threads busy, %", |of| spread(&of["time"]["workers"]["busy_percent"], 0.0)),
 ];
 
-const TABLES: [(&str, &[Column]); 6] = [
+const TABLES: [(&str, &[Column]); 7] = [
     (
         "Waits are in ms above the links' delay, as the median and the slowest 1%. The limit for seen is what losses \
          and narrow links cost those very edits. The limit for cores is what the nodes' socket calls, packets and \
@@ -72,6 +79,7 @@ const TABLES: [(&str, &[Column]); 6] = [
     ("Each node's main thread, in % of the time. Outside a turn it waits for work.", MAIN_THREADS),
     ("All threads of all nodes, and their machines.", NODES),
     ("What the slowest 1% of seen edits waited for.", SLOWEST),
+    ("Why devices moved, and what took those that are away to another region's relay.", MOVES),
     ("The lab's own workers.", WORKERS),
 ];
 
@@ -133,4 +141,12 @@ fn commonest(causes: &Value) -> String {
         .map(|cause| format!("{} {}%", words(cause), figure(&cause["percent"])))
         .collect::<Vec<_>>()
         .join(", ")
+}
+
+fn by_reason(counts: &Value) -> String {
+    let counts = counts.as_object().into_iter().flatten();
+    let mut counts: Vec<_> = counts.filter_map(|(reason, count)| Some((count.as_u64()?, reason))).collect();
+    counts.sort_unstable_by(|one, other| other.cmp(one));
+    let some = counts.iter().filter(|(count, _)| *count > 0);
+    some.map(|(count, reason)| format!("{reason} {count}")).collect::<Vec<_>>().join(", ")
 }

@@ -16,7 +16,7 @@ use crate::plan::Share;
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::{Region, Workload};
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// Keeps a result small when everything goes wrong.
 const LISTED_VIOLATIONS: usize = 100;
 
@@ -49,6 +49,10 @@ pub struct PeriodTally {
     /// By the name of a class of links. A wait between two devices counts for the worse class.
     pub waits_by_link: BTreeMap<String, BTreeMap<Wait, Latency>>,
     pub counts: BTreeMap<Count, u64>,
+    /// Sessions begun, by their reason.
+    pub moves: BTreeMap<String, u64>,
+    /// The devices at another relay than their region's as the period ends, by what took them there.
+    pub away: BTreeMap<String, u64>,
     pub longest_stall: Micros,
     pub longest_stall_by_link: BTreeMap<String, Micros>,
     pub nodes: BTreeMap<String, NodeUsage>,
@@ -115,10 +119,7 @@ pub enum Wait {
 pub enum Count {
     Groups,
     DevicesConnected,
-    /// At another relay than their region's.
-    DevicesAway,
     Dials,
-    Moves,
     Boards,
     FullBoards,
     EditsSaved,
@@ -313,6 +314,9 @@ impl PeriodTally {
             waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
         }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
+        for (ours, theirs) in [(&mut self.moves, &other.moves), (&mut self.away, &other.away)] {
+            theirs.iter().for_each(|(reason, count)| *ours.entry(reason.clone()).or_default() += count);
+        }
         self.causes.add(&other.causes);
         for (index, theirs) in &other.workers {
             self.workers
@@ -327,11 +331,12 @@ impl PeriodTally {
 
     /// Adds a later phase: flows add up, and sizes keep their peak.
     pub fn extend(&mut self, later: &PeriodTally) {
-        let sizes =
-            [Count::Groups, Count::DevicesConnected, Count::DevicesAway, Count::Boards, Count::FullBoards];
+        let sizes = [Count::Groups, Count::DevicesConnected, Count::Boards, Count::FullBoards];
         let peaks = sizes.map(|size| (size, self.total(size).max(later.total(size))));
+        let away = [&self.away, &later.away].into_iter().max_by_key(|it| it.values().sum::<u64>()).cloned();
         self.add(later);
         self.counts.extend(peaks);
+        self.away = away.unwrap_or_default();
     }
 }
 

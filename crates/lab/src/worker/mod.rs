@@ -185,36 +185,49 @@ impl Run {
         let mut readings = BTreeMap::new();
         for bound in self.timeline.bounds() {
             self.clock.sleep_until(bound).await;
-            readings.insert(bound, (self.flows(), self.sizes()));
+            readings.insert(bound, (self.flows(), self.sizes(), self.reasons()));
         }
         for (span, tally) in self.timeline.periods().zip(periods) {
-            let ((before, _), (after, sizes)) = (readings[&span.start], readings[&span.end]);
+            let (before, _, [earlier, _]) = readings[&span.start].clone();
+            let (after, sizes, [moves, away]) = readings[&span.end].clone();
+            let since = |(reason, all)| (earlier.get(&reason).map_or(all, |earlier| all - earlier), reason);
+            tally.moves = moves.into_iter().map(since).map(|(count, reason)| (reason, count)).collect();
+            tally.away = away;
             let grown =
                 after.into_iter().zip(before).map(|((count, after), (_, before))| (count, after - before));
             grown.chain(sizes).for_each(|(count, amount)| tally.count(count, amount));
         }
     }
 
-    fn sizes(&self) -> [(Count, u64); 5] {
+    fn sizes(&self) -> [(Count, u64); 4] {
         [
             (Count::Groups, self.groups.load(Relaxed)),
             (Count::DevicesConnected, self.sum(|recorder| recorder.is_connected.load(Relaxed).into())),
-            (Count::DevicesAway, self.sum(|recorder| recorder.is_away().into())),
             (Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed))),
             (Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed))),
         ]
     }
 
-    fn flows(&self) -> [(Count, u64); 6] {
+    fn flows(&self) -> [(Count, u64); 5] {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         [
             (Count::Deliveries, self.sum(|recorder| recorder.deliveries.load(Relaxed))),
             (Count::CursorMoves, self.sum(|recorder| recorder.cursor_moves.load(Relaxed))),
             (Count::DeviceBytes, self.sum(|recorder| recorder.access.received_bytes.load(Relaxed))),
             (Count::Dials, self.sum(|recorder| recorder.access.dials.load(Relaxed))),
-            (Count::Moves, self.sum(|recorder| recorder.moves.load(Relaxed))),
             (Count::WorkerCpuUs, cpu.as_micros() as u64),
         ]
+    }
+
+    /// All moves so far, and the devices that are away.
+    fn reasons(&self) -> [BTreeMap<String, u64>; 2] {
+        let (mut moves, mut away) = (BTreeMap::new(), BTreeMap::new());
+        for recorder in lock(&self.recorders).iter() {
+            recorder.record().moves.iter().for_each(|reason| *moves.entry(*reason).or_default() += 1);
+            recorder.why_away().into_iter().for_each(|reason| *away.entry(reason).or_default() += 1);
+        }
+        [moves, away]
+            .map(|all| all.into_iter().map(|(reason, count)| (format!("{reason:?}"), count)).collect())
     }
 
     fn sum(&self, of: impl Fn(&Recorder) -> u64) -> u64 {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, Status};
+use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, MoveReason, Status};
 use tessellate_wire::{BoardId, GroupId, Map, NodeId, RelayId, StreamId};
 use tokio::sync::Notify;
 
@@ -21,8 +21,6 @@ const CURSOR_BYTES: usize = 80;
 pub struct Recorder {
     pub access: Arc<Access>,
     pub is_connected: AtomicBool,
-    /// Sessions begun.
-    pub moves: AtomicU64,
     pub deliveries: AtomicU64,
     pub cursor_moves: AtomicU64,
     pub boards: AtomicU64,
@@ -40,6 +38,8 @@ pub struct Record {
     /// For looking up fingerprints. It keeps the device running until it is taken out.
     pub client: Option<Client>,
     pub seats: Map<BoardId, Seat>,
+    /// Why each session began.
+    pub moves: Vec<MoveReason>,
     node: Option<NodeId>,
     stay: Option<Stay>,
 }
@@ -49,7 +49,6 @@ impl Recorder {
         Recorder {
             access: Arc::new(access),
             is_connected: false.into(),
-            moves: 0.into(),
             deliveries: 0.into(),
             cursor_moves: 0.into(),
             boards: 0.into(),
@@ -65,10 +64,12 @@ impl Recorder {
         lock(&self.record)
     }
 
-    /// Whether it is connected to another relay than its region's.
-    pub fn is_away(&self) -> bool {
-        self.is_connected.load(Relaxed)
-            && self.record().node.is_some_and(|node| node.relay != self.access.region)
+    /// The reason for its last move, if it is connected to another relay than its region's.
+    pub fn why_away(&self) -> Option<MoveReason> {
+        let record = self.record();
+        record.node.filter(|node| node.relay != self.access.region)?;
+        // A change of gateway does not explain the relay.
+        record.moves.iter().copied().rfind(|reason| *reason != MoveReason::Board)
     }
 
     pub fn with_seat<T>(&self, board: BoardId, change: impl FnOnce(&mut Seat) -> T) -> T {
@@ -248,12 +249,14 @@ impl Recorder {
             Connectivity::Offline => Default::default(),
         };
         self.is_connected.store(node.is_some(), Relaxed);
+        let client = self.record().client.clone();
+        let reason = client.and_then(|client| client.move_reason().ok()).unwrap_or_default();
         let mut record = self.record();
         let (relay, number) = node.map(|node| (node.relay, node.number)).unzip();
         let stay = *record.stay.insert(Stay { since: now, relay, node: number.unwrap_or(0), hears });
         record.seats.values_mut().for_each(|seat| seat.stays.push(stay));
         if std::mem::replace(&mut record.node, node) != node && node.is_some() {
-            self.moves.fetch_add(1, Relaxed);
+            record.moves.push(reason);
             record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
         }
     }

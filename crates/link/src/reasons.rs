@@ -1,0 +1,63 @@
+//! Why the device came to its session.
+
+use tessellate_wire::chooser::Condition;
+use tessellate_wire::{NodeId, Time};
+
+use super::Link;
+
+/// For load tests, since any 1% of devices that is at a far relay sets the slowest 1% of waits.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MoveReason {
+    /// It had no session, and had lost none.
+    #[default]
+    Start,
+    /// The app has said that the network has changed, or is back.
+    NewNetwork,
+    Closed,
+    /// The standby missed the gateway, which then left a ping unanswered.
+    Warned,
+    Overdue,
+    NoMajority,
+    /// The relay was full, or sent something false.
+    Useless,
+    Stuck,
+    SentAway,
+    /// Answers were slow, and the relay said that it is busy.
+    Busy,
+    /// The relay's node for the board in focus had lately been in trouble.
+    Avoided,
+    /// The app prefers this relay, or it may have what the last one lacked.
+    Wanted,
+    Nearer,
+    /// This gateway of the same relay has the board in focus.
+    Board,
+}
+
+impl Link {
+    pub fn move_reason(&self) -> MoveReason {
+        self.move_reason
+    }
+
+    /// Call it while the last session still stands.
+    pub(super) fn reason_to_move(&self, to: NodeId, now: Time) -> MoveReason {
+        if self.is_network_new {
+            return MoveReason::NewNetwork;
+        }
+        let Some(session) = &self.session else {
+            return if self.lost.is_some() { MoveReason::Closed } else { MoveReason::Start };
+        };
+        match () {
+            _ if self.is_overdue(now) && session.is_suspected => MoveReason::Warned,
+            _ if self.is_overdue(now) => MoveReason::Overdue,
+            _ if session.connection.reach() > Condition::Ready => MoveReason::NoMajority,
+            _ if session.is_wrong(now) => MoveReason::Useless,
+            _ if session.is_stuck(now) => MoveReason::Stuck,
+            _ if now < session.unwanted_until => MoveReason::SentAway,
+            _ if session.condition(now) > Condition::Ready => MoveReason::Busy,
+            _ if session.connection.node.relay == to.relay => MoveReason::Board,
+            _ if self.is_in_trouble(now) => MoveReason::Avoided,
+            _ if self.relays.standing(to.relay, Condition::Ready, now).is_preferred => MoveReason::Wanted,
+            _ => MoveReason::Nearer,
+        }
+    }
+}
