@@ -99,6 +99,7 @@ impl Gateway {
             Down::FanOut { topic, pace, author, message, for_author } => {
                 let own = for_author.as_ref().unwrap_or(&message);
                 let author = author.and_then(session_named).map(|(id, _)| (id, own));
+                self.shedding.note_delivery(cx, topic);
                 self.fan_out(cx, from, topic, pace, author, &message);
             }
         }

@@ -203,7 +203,7 @@ impl Gateway {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.shedding.tick(cx, &mut self.sessions);
+        self.shed(cx);
         self.uplinks.keep_alive(cx);
         self.brake.tick(cx.now());
         if self.has_long_backlogs {

@@ -1,10 +1,11 @@
 //! What a gateway asks of its devices as its node climbs the [ladder](tessellate_relay_base::ladder).
 
 use tessellate_relay_base::ladder::Rung;
+use tessellate_relay_base::timers::SHORT_WAIT;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::FEWER_CURSORS_FOR;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{BoardId, Map, Time};
+use tessellate_wire::{BoardId, Map, Time, Topic};
 
 use super::Gateway;
 use super::sessions::Sessions;
@@ -20,6 +21,8 @@ pub struct Shedding {
     /// Those that have been asked, with when each may be asked again.
     hushed: Map<SessionId, Time>,
     sent_away: Map<SessionId, Time>,
+    /// While the node is spared, when each board last had an edit or a cursor for its viewers.
+    lively: Map<BoardId, Time>,
     /// The sessions that were at work at the last tick, if the node was spared then.
     working: usize,
 }
@@ -43,29 +46,58 @@ impl Shedding {
         }
     }
 
-    /// Asks the ladder's share of the sessions that are at work to go to another relay. A larger share includes a smaller.
-    pub fn tick(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        let (now, share) = (cx.now(), cx.ladder.sent_away());
-        for asked in [&mut self.hushed, &mut self.sent_away] {
-            asked.retain(|_, until| now < *until);
+    pub fn note_delivery(&mut self, cx: &Context, topic: Topic) {
+        if let Topic::Board(board) = topic
+            && cx.ladder.rung() >= Rung::Spared
+        {
+            self.lively.insert(board, cx.now());
         }
+    }
+}
+
+impl Gateway {
+    /// Asks the viewers of the ladder's share of the lively boards to go to another relay. A larger share includes a
+    /// smaller. They go by board, since an edit takes the detour if either end has moved. Other devices go last, because
+    /// they would only ask the next node for everything again.
+    pub(super) fn shed(&mut self, cx: &mut Context) {
+        let (now, share) = (cx.now(), cx.ladder.sent_away());
+        let Shedding { hushed, sent_away, lively, working } = &mut self.shedding;
+        hushed.retain(|_, until| now < *until);
+        sent_away.retain(|_, until| now < *until);
+        lively.retain(|_, at| now - *at < WORKING_WITHIN);
+        *working = 0;
         if cx.ladder.rung() < Rung::Spared {
-            self.working = 0;
             return;
         }
-        let least = cx.ladder.away_for(now);
-        // By the golden ratio, which spreads any run of numbers evenly.
-        let place = |id: SessionId| id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32;
-        let working = sessions.matching(|session| {
+        let at_work = self.sessions.matching(|session| {
             !session.owners.is_empty() && now - session.written_at.max(session.heard_at) < WORKING_WITHIN
         });
-        self.working = working.len();
-        for id in working.into_iter().filter(|id| share > 0.0 && place(*id) <= share) {
-            self.sent_away.entry(id).or_insert_with(|| {
-                let span = least + least * (cx.random() % 1000) as u32 / 1000;
-                sessions.send(cx, id, &ToDevice::Elsewhere { for_ms: span.as_millis() as u32 });
+        *working = at_work.len();
+        // Once it is prompt without those that have left, a move would cost the others more than it saves.
+        if share == 0.0 || cx.ladder.strain() < SHORT_WAIT {
+            return;
+        }
+        let boards = lively.keys().filter(|board| place(board.shard().0.into()) <= share);
+        let audiences = boards.filter_map(|board| self.audiences.get(&Topic::Board(*board)));
+        let mut leaving = Vec::from_iter(audiences.flatten().map(|(id, _)| *id));
+        if !leaving.is_empty() {
+            cx.ladder.note_viewers_sent();
+        }
+        if share == 1.0 {
+            leaving.extend(at_work);
+        }
+        for id in leaving {
+            sent_away.entry(id).or_insert_with(|| {
+                let span = cx.ladder.away_for(now);
+                let span = span.start + (span.end - span.start) * (cx.random() % 1000) as u32 / 1000;
+                self.sessions.send(cx, id, &ToDevice::Elsewhere { for_ms: span.as_millis() as u32 });
                 now + span
             });
         }
     }
+}
+
+/// From 0 to 1, by the golden ratio, which spreads any run of numbers evenly.
+fn place(number: u64) -> f32 {
+    number.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32
 }

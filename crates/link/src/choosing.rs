@@ -44,6 +44,7 @@ impl Link {
         }
         self.review_backoff(now);
         self.review(now, rng);
+        self.review_first_use(now);
         self.review_detour(now);
         self.tend_standby(federation, now, rng);
         let current = self.current(now);
@@ -401,6 +402,19 @@ impl Link {
         {
             self.relays.mark_stale(relay);
             self.probe();
+        }
+    }
+
+    /// Distance matters from here on. A device that signed in with a crowd may have been turned away by its nearest relay,
+    /// or have timed that one's queue, and its next review may be minutes away.
+    fn review_first_use(&mut self, now: Time) {
+        let is_in_use = self.was_in_use(now);
+        let Some(session) = self.session.as_mut().filter(|it| is_in_use && !it.was_used) else { return };
+        session.was_used = true;
+        let Connection { node, word, least_round_trip, .. } = session.connection;
+        let has_waited = now - session.began >= CALM_AFTER;
+        if let Some(word) = word.filter(|_| has_waited && least_round_trip > 2 * CLEAR_GAIN) {
+            self.relays.doubt_distances(node.relay, &word);
         }
     }
 

@@ -275,6 +275,13 @@ impl Relays {
         self.known.iter_mut().for_each(|known| known.hearsay = None);
     }
 
+    /// Any relay that may be nearer can be dialled again, unless the own one says that it is in trouble.
+    pub fn doubt_distances(&mut self, own: RelayId, word: &Pong) {
+        self.doubt_latencies();
+        self.bound_latencies(own, word);
+        self.known.iter_mut().filter(|known| known.hearsay.is_none()).for_each(Known::unpause);
+    }
+
     fn doubt_latencies(&mut self) {
         self.known.iter_mut().for_each(|known| (known.is_measured, known.least_latency) = Default::default());
     }

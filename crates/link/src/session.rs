@@ -42,6 +42,8 @@ pub(super) struct Session {
     pub was_slow: bool,
     /// Whether a subscription has been answered.
     pub is_answered: bool,
+    /// Whether a board has been edited or watched in it.
+    pub was_used: bool,
     pub saved_promptly_at: Option<Time>,
     /// Being stuck counts only from here on.
     pub settles_at: Time,
@@ -69,6 +71,7 @@ impl Session {
             crowded_at: None,
             was_slow: false,
             is_answered: false,
+            was_used: false,
             saved_promptly_at: None,
             settles_at: now,
             stays_until: Time::default(),

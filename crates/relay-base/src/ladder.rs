@@ -3,6 +3,7 @@
 //! Nothing here asks why it waits. A slow machine, a stolen processor and too many devices all look the same to a device.
 //! The lower rungs delay no edit, so a node takes them whatever its peers do. The upper ones cost a detour.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::Time;
@@ -16,6 +17,8 @@ use crate::timers::{
 const EASING_TICKS: u32 = 16;
 /// So that a long wait is soon lived down. It also fits a heartbeat.
 const MOST_STRAIN: Duration = Duration::from_millis(250);
+/// A node whose neighbours are further still sends devices away all the same, since its strain can show no more.
+const LONGEST_DETOUR: Duration = Duration::from_millis(160);
 /// Nodes are compared over about so long. Among equals on noisy machines, two always look prompt at any one moment.
 const COMPARED_OVER: Duration = Duration::from_secs(3);
 /// A node is thrifty at any height, spared from this one, and climbs no higher than twice that.
@@ -55,6 +58,8 @@ pub struct Ladder {
     strain: Duration,
     /// This node's strain and the others', averaged.
     usual: [Duration; 2],
+    /// What the wait of its requests amounts to.
+    requests_strain: Duration,
     height: f32,
     sent_away: f32,
     /// When it came to its rung, or last had devices left to send away or work that did not wait.
@@ -63,6 +68,10 @@ pub struct Ladder {
     slow_since: Time,
     least_away: Duration,
     took_back_at: Option<Time>,
+    /// Whether viewers of lively boards were among them. Otherwise it does not owe its promptness to their absence.
+    has_sent_viewers: bool,
+    /// What the way round by the nearest ready relay adds to an edit.
+    detour: Duration,
 }
 
 impl Ladder {
@@ -100,9 +109,15 @@ impl Ladder {
         self.usual[0]
     }
 
-    /// Of [`tessellate_wire::peer::Health`].
+    /// Of [`tessellate_wire::peer::Health`]. A node that is prompt only because its requests wait has little.
     pub fn room(&self) -> u8 {
-        if self.rung >= Rung::Slow { 0 } else { u8::MAX - self.strain.as_millis() as u8 }
+        let strain = self.strain.max(self.requests_strain);
+        if self.rung >= Rung::Slow { 0 } else { u8::MAX - strain.as_millis() as u8 }
+    }
+
+    pub fn set_requests_strain(&mut self, strain: Duration) {
+        // From a long wait on, peers would no longer take a queue on the line for one.
+        self.requests_strain = strain.min(2 * SLOW_WAIT);
     }
 
     /// The share of its devices that the node should do without.
@@ -110,9 +125,23 @@ impl Ladder {
         self.sent_away
     }
 
-    /// For how long. A short fit then costs a short detour.
-    pub fn away_for(&self, now: Time) -> Duration {
-        (now - self.slow_since).clamp(self.least_away, LONGEST_AWAY)
+    /// For how long: until the node may take them back, and then not all at once. If it is still slow by then, its word
+    /// keeps them away.
+    pub fn away_for(&self, now: Time) -> Range<Duration> {
+        let hold = self.least_away * self.has_sent_viewers.into();
+        let least = hold.saturating_sub(now - self.slow_since).max(SHORTEST_AWAY);
+        least..least + (hold / 4).max(SHORTEST_AWAY)
+    }
+
+    pub fn note_viewers_sent(&mut self) {
+        self.has_sent_viewers = true;
+    }
+
+    /// A round trip that is timed under strain includes that.
+    pub fn set_detour(&mut self, detour: Duration) {
+        if self.rung == Rung::Prompt {
+            self.detour = detour.min(LONGEST_DETOUR);
+        }
     }
 
     pub fn was_paused(&self) -> bool {
@@ -151,7 +180,7 @@ impl Ladder {
 
         let [own, theirs] = self.usual;
         let room = others.map_or(0.0, |others| 1.0 - others.div_duration_f32(SLOW_WAIT));
-        let is_outdone = live >= SLOW_WAIT && own >= SLOW_WAIT.max(2 * theirs) && room > 0.0;
+        let is_outdone = live >= SLOW_WAIT && own >= SLOW_WAIT.max(2 * theirs).max(self.detour) && room > 0.0;
         let is_starved = match self.rung {
             _ if others.is_none() => false,
             Rung::Starved => now - self.since < STARVED_FOR && self.strain >= SLOW_WAIT / 16,
@@ -166,6 +195,7 @@ impl Ladder {
                 self.sent_away + more.min(self.sent_away + SHARE_PER_TICK)
             }
             Some(others) if self.strain >= others.max(SHORT_WAIT) => self.sent_away,
+            _ if !self.has_sent_viewers => 0.0,
             Some(others) if others < SHORT_WAIT && now - self.slow_since < self.least_away => self.sent_away,
             Some(others) if others < SHORT_WAIT && self.height >= SPARED_HEIGHT && live >= EASY_WAIT => {
                 self.sent_away - SHARE_BACK_PER_S * span.as_secs_f32() * EASY_WAIT.div_duration_f32(live)
@@ -188,7 +218,7 @@ impl Ladder {
     fn step_to(&mut self, rung: Rung, now: Time) {
         self.since = now;
         match (std::mem::replace(&mut self.rung, rung) >= Rung::Slow, rung >= Rung::Slow) {
-            (true, false) => self.took_back_at = Some(now),
+            (true, false) => self.took_back_at = std::mem::take(&mut self.has_sent_viewers).then_some(now),
             (false, true) => {
                 // Any machine looks well once its devices have left. This one has shown that it was not.
                 let is_relapse = self.took_back_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
@@ -222,6 +252,13 @@ mod tests {
     use super::*;
     use crate::timers::TICK;
 
+    /// As a gateway with lively boards does.
+    fn send_viewers(ladder: &mut Ladder) {
+        if ladder.sent_away() > 0.0 {
+            ladder.note_viewers_sent();
+        }
+    }
+
     /// Plays a tick of one turn for each wait.
     fn after(waits_ms: impl IntoIterator<Item = u64>, others_ms: u64) -> Ladder {
         let mut ladder = Ladder::new(Time(0));
@@ -229,6 +266,7 @@ mod tests {
             let wait = Duration::from_millis(wait_ms);
             ladder.note_turn(Time(0) + TICK * tick, wait, wait);
             ladder.tick(Time(0) + TICK * tick, Some(Duration::from_millis(others_ms)));
+            send_viewers(&mut ladder);
         }
         ladder
     }
@@ -300,9 +338,53 @@ mod tests {
             let wait = Duration::from_millis(if was_slow { 1 } else { 250 });
             ladder.note_turn(now, wait, wait);
             ladder.tick(now, Some(Duration::ZERO));
+            send_viewers(&mut ladder);
             returns += u32::from(was_slow && ladder.rung() < Rung::Slow);
         }
         assert_eq!(returns, 5);
+    }
+
+    /// Returns for how many ticks it was slow, after three fits of three seconds.
+    fn ticks_slow_after_fits(has_viewers: bool) -> usize {
+        let mut ladder = Ladder::new(Time(0));
+        let is_slow = |tick: &u32| {
+            let now = Time(0) + TICK * *tick;
+            let wait = Duration::from_millis(if *tick < 135 && tick % 60 < 15 { 250 } else { 1 });
+            ladder.note_turn(now, wait, wait);
+            ladder.tick(now, Some(Duration::ZERO));
+            has_viewers.then(|| send_viewers(&mut ladder));
+            let is_slow = *tick >= 135 && ladder.rung() >= Rung::Slow;
+            assert!(!is_slow || now + ladder.away_for(now).end < Time(0) + Duration::from_secs(65));
+            is_slow
+        };
+        (1..600).filter(is_slow).count()
+    }
+
+    #[test]
+    fn only_a_node_that_has_sent_viewers_away_distrusts_its_recovery() {
+        assert!(ticks_slow_after_fits(false) < 20);
+        assert!(ticks_slow_after_fits(true) > 100);
+    }
+
+    #[test]
+    fn nobody_is_sent_on_a_detour_that_is_longer_than_the_wait() {
+        let rung = |detour_ms| {
+            let (mut ladder, wait) = (Ladder::new(Time(0)), Duration::from_millis(110));
+            ladder.set_detour(Duration::from_millis(detour_ms));
+            for now in (1..100).map(|tick| Time(0) + TICK * tick) {
+                ladder.note_turn(now, wait, wait);
+                ladder.tick(now, Some(Duration::ZERO));
+            }
+            ladder.rung()
+        };
+        assert_eq!([100, 120].map(|detour_ms| rung(detour_ms) >= Rung::Slow), [true, false]);
+    }
+
+    #[test]
+    fn nobody_is_sent_to_nodes_whose_requests_wait() {
+        let mut crowded = after([5; 10], 0);
+        crowded.set_requests_strain(Duration::from_secs(1));
+        assert_eq!(after([400; 100], (u8::MAX - crowded.room()).into()).rung(), Rung::Spared);
     }
 
     #[test]

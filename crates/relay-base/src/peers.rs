@@ -180,6 +180,11 @@ impl Peers {
         self.iter().filter(|(node, _)| node.relay == relay).filter_map(|(_, peer)| peer.round_trip()).min()
     }
 
+    /// The round trip to the nearest peer that could take this node's devices.
+    pub fn nearest_ready(&self) -> Option<Duration> {
+        self.iter().filter(|(_, peer)| peer.health.is_ready()).filter_map(|(_, peer)| peer.round_trip()).min()
+    }
+
     /// A node that has only just started, or that owns nothing, has no evidence and assumes the best.
     /// Otherwise every device that greets it would leave for a distant relay.
     pub fn reachable(&self, own: RelayId, uptime: Duration) -> RelaySet {

@@ -24,7 +24,7 @@ pub const RUNG_LASTS: Duration = Duration::from_secs(3);
 pub const SHORT_WAIT: Duration = Duration::from_millis(50);
 /// It keeps waiting this long, so that its slowest edits would gain by the way round: the node sends devices elsewhere.
 pub const SLOW_WAIT: Duration = Duration::from_millis(80);
-/// A node that has sent devices away may take them back. Each stays away for once to twice as long as it has been slow.
+/// A node that has sent devices away may take them back.
 pub const SHORTEST_AWAY: Duration = Duration::from_secs(2);
 pub const LONGEST_AWAY: Duration = Duration::from_secs(30);
 /// It is slow again this soon after taking them back: it waits four times as long as last time.

@@ -498,11 +498,7 @@ impl<S: Store> Node<S> {
     /// For the driver's [`crate::Door`].
     pub fn connections_per_s(&self) -> u32 {
         let cx = &self.owner.shared.cx;
-        let requests_wait = self.gateway.wait(cx.now()).max(self.owner.wait(cx.now()));
-        door::rate(
-            cx.ladder.usual_strain().max(requests_wait / REQUESTS_PATIENCE),
-            self.gateway.sessions.len(),
-        )
+        door::rate(cx.ladder.usual_strain().max(self.requests_strain(cx.now())), self.gateway.sessions.len())
     }
 
     /// How many times as long as usual a driver should let arrivals gather.
@@ -538,13 +534,20 @@ impl<S: Store> Node<S> {
         &mut self.owner.shared.store
     }
 
+    fn requests_strain(&self, now: Time) -> Duration {
+        self.gateway.wait(now).max(self.owner.wait(now)) / REQUESTS_PATIENCE
+    }
+
     fn climb(&mut self, now: Time) {
+        let requests_strain = self.requests_strain(now);
         let Shared { cx, audiences, .. } = &mut self.owner.shared;
         // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay.
         let is_refuge = self.gateway.has_refugees()
             && cx.ladder.rung() < Rung::Slow
             && cx.peers.iter().any(|(_, peer)| !peer.is_up || peer.health.room == 0);
         let others = cx.peers.strain_of_two().filter(|_| !is_refuge);
+        cx.ladder.set_requests_strain(requests_strain);
+        cx.ladder.set_detour(cx.peers.nearest_ready().unwrap_or_default());
         cx.ladder.tick(now, others);
         audiences.cursor_stretch = cx.ladder.cursor_stretch();
         let (rung, strain) = (cx.ladder.rung(), cx.ladder.usual_strain());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessellate_sim::{Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 
-use crate::{await_key, team};
+use crate::{await_key, relay_of, team};
 
 /// Its own relay goes on claiming a majority, so the device keeps wanting a second opinion.
 #[test]
@@ -50,5 +50,25 @@ fn a_device_gets_through_on_a_path_that_is_slower_than_every_first_wait() {
             world.is_saved(edit)
         );
         await_key(&mut world, ann, group, "bob");
+    }
+}
+
+/// Its nearest relay was slow whenever it looked, as when a crowd signs in.
+#[test]
+fn a_device_that_began_at_a_far_relay_goes_home_as_soon_as_it_is_used() {
+    for seed in 0..3 {
+        let mut world = World::new(seed);
+        world.tamper(|packet| match packet.message {
+            Message::ToDevice(_) if packet.from.relay() == Some(relay(0)) => Fate::Delay(ms(300)),
+            _ => Fate::Deliver,
+        });
+        let [ann] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        world.run_for(Duration::from_secs(35));
+        world.stop_tampering();
+        world.run_for(Duration::from_secs(1));
+        assert_ne!(relay_of(&world, ann), Some(relay(0)));
+        world.set(ann, group, "key", "1");
+        assert!(world.run_within(ms(1000), |world| relay_of(world, ann) == Some(relay(0))), "seed {seed}");
     }
 }
