@@ -17,3 +17,25 @@ These are single runs of `workday --scale 0.7 --time-scale 0.3` without its larg
 | aa67efaf, with reasons | 843 | 291 | 159 | Only three short fits. 786 and 278 of those devices had never been home, and 4 and 1 had been sent away. |
 
 The two builds have the same ladder, so the first cause comes by chance.
+The second is the calm day's 2%. A device that knows nothing takes the first relay to answer. If its nearest then turns it away at the door, or answers its one ping late, it looks again after 16 s and then after 64 s more. Which of those two kept these devices away was not counted.
+
+## What changed
+
+| Change | Why |
+|---|---|
+| A device at over 60 ms from its relay looks again when its session is first used | Distance matters only from then on. It costs at most one more round of dials a session. |
+| A device is told to stay away only until its node may take it back, and a quarter of that span more | The node's word that it is busy keeps it away for longer if need be. The longest absence after a last fit falls from 90 s to 38. |
+| A node that is prompt sends no more away | They would wait longer on the detour. |
+| Viewers leave by board, and devices without a lively board last | An edit takes the detour if either end has moved. A device that is signing in only asks the next node for everything again. |
+| A node that sent no viewers away has no hold, and counts no relapse | It does not owe its recovery to their absence. |
+| A node's strain must exceed the round trip to its nearest ready peer, up to 160 ms | It was 80 ms everywhere, which is less than any detour. |
+| A node whose requests wait tells its peers that it has little room | In the set-up of the whole peak, 27 of 160 nodes were slow at once although all were full. Peers that put off their requests looked idle. |
+
+[This patch](coming-home/switches.patch) has a switch for each but the last, and prints what a far device knows as it is first used.
+
+## What it does not do
+
+**A node that tips over is now waited for.** Bridging nodes that said they were late had hidden the seconds until such a node sends its devices away. Without it, `slow_machines.rs` has a p99 of 840 ms at a fifth of a processor, against its limit of 231.
+With the switches above in nine combinations it had 820 to 860, so none of them matters there. The decision must come sooner when a standing wait keeps growing, or bridging needs a budget.
+
+A slow gateway does not hand devices to a sibling. In a cell the gateway is also the board's owner, so a sibling would wait for the same node.
