@@ -17,7 +17,9 @@ These are single runs of `workday --scale 0.7 --time-scale 0.3` without its larg
 | aa67efaf, with reasons | 843 | 291 | 159 | Only three short fits. 786 and 278 of those devices had never been home, and 4 and 1 had been sent away. |
 
 The two builds have the same ladder, so the first cause comes by chance.
-The second is the calm day's 2%. A device that knows nothing takes the first relay to answer. If its nearest then turns it away at the door, or answers its one ping late, it looks again after 16 s and then after 64 s more. Which of those two kept these devices away was not counted.
+The second is the calm day's 2%. A device that knows nothing takes the first relay to answer. It then times each relay that may be nearer by one ping, which follows the greeting and so waits for admission.
+In a crowd that adds 100 ms or more: of a sample of 14 devices whose session was at over 90 ms, 11 had no relay on record as nearer than 98 ms, though the links to their own take 10 to 90. The device looks again after 16 s, and then after 64 s more.
+How many the door turned away as well was not counted.
 
 ## What changed
 
@@ -33,7 +35,13 @@ The second is the calm day's 2%. A device that knows nothing takes the first rel
 
 [This patch](coming-home/switches.patch) has a switch for each but the last, and prints what a far device knows as it is first used.
 
+One run with those six had **a seen p99 of 127 ms against 159, and a saved p99 of 100 against 154.** It had 1,434 devices away after the warm-up and 360 at the end, so it began worse, and none had been sent away.
+No change has a figure of its own on real processes. In the simulator, the script of a device that began far away fails without the first.
+
 ## What it does not do
+
+**Detours are still 57% of the slowest 1%.** A device goes home only once it is used, and its first edits presumably take the detour meanwhile. The root is the timing by one ping that includes admission.
+Next, a connection should be pinged again before it is judged too far, and a board's opening should start the look.
 
 **A node that tips over is now waited for.** Bridging nodes that said they were late had hidden the seconds until such a node sends its devices away. Without it, `slow_machines.rs` has a p99 of 840 ms at a fifth of a processor, against its limit of 231.
 With the switches above in nine combinations it had 820 to 860, so none of them matters there. The decision must come sooner when a standing wait keeps growing, or bridging needs a budget.
