@@ -249,7 +249,9 @@ pub(crate) struct Download {
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
-    /// No member can have given an attachment this id, so its upload is not waited for.
+    /// The board has no word of such an attachment, which may be another board's.
+    is_unannounced: bool,
+    /// That is so, or no member can have given an attachment this id. So its upload is not waited for.
     is_made_up: bool,
     /// To witnesses, since the last chunk came.
     question: Option<Question>,
@@ -306,6 +308,7 @@ impl Download {
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
+            is_unannounced: false,
             is_made_up: false,
             question: None,
         }
@@ -389,8 +392,15 @@ impl Download {
         self.feed.end_fetch(context, false, Some(refusal));
     }
 
-    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) -> Progress {
+    pub fn advance<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        board: BoardId,
+        is_unannounced: bool,
+    ) -> Progress {
         let topic = self.feed.topic;
+        self.is_made_up &= is_unannounced || !self.is_unannounced;
+        self.is_unannounced = is_unannounced;
         let is_later_turn = |page: &mut Page| core.context.is_due(topic, Time(page.came_at.0 + 1));
         self.unopened.take_if(is_later_turn).into_iter().for_each(|page| self.open_some(core, board, page));
         let context = &mut core.context;
@@ -469,7 +479,7 @@ impl Download {
         self.is_denied = false;
         self.is_made_up = self.is_attachment
             && self.held.is_empty()
-            && matches!(self.feed.topic, Topic::Blob(_, blob @ BlobId::Long(_)) if !passes_check(blob))
+            && matches!(self.feed.topic, Topic::Blob(_, blob @ BlobId::Long(_)) if self.is_unannounced || !passes_check(blob))
             && !self.feed.topic.is_version()
             && !core.membership.takes_unchecked_blob_ids(&mut core.context, board.group);
         if self.failures == 0 {

@@ -68,6 +68,7 @@ pub struct Context<S> {
 }
 
 /// A board that the device has opened by itself. The app sees nothing of it.
+#[derive(Default)]
 pub(crate) struct Backstage {
     /// A relay's wish for a snapshot, until the work begins, with the signed notice if it is to be checked.
     pub wish: Option<Option<Bytes>>,
@@ -76,8 +77,11 @@ pub(crate) struct Backstage {
     pub busy_at: Time,
     /// How many edits of other devices it had when it was opened.
     pub seen: u64,
-    /// It has been read for news, and synced.
+    /// It has been read for news, and synced, since the app last got a copy.
     pub is_read: bool,
+    /// How many of those edits that copy had, and when the app may get the next.
+    pub reported: u64,
+    pub next_report_at: Time,
 }
 
 /// Work for a part of the device that the asker cannot reach. It is done in the same turn.

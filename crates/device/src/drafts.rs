@@ -22,6 +22,7 @@ const HASHED_TOGETHER: usize = 64;
 #[derive(Default)]
 pub(crate) struct Drafts {
     unfinished: Map<Topic, Draft>,
+    counts: Map<BoardId, usize>,
     /// By blob, while some of its chunks have yet to enter the outbox.
     trees: Map<Topic, (Name, Tree)>,
     /// By blob: the hashes of the chunks so far, of an attachment that is about to be uploaded again.
@@ -52,6 +53,7 @@ impl Drafts {
         let id = BlobId::Long(context.rng.random());
         context.rows.put(Table::Draft.of_topic(Topic::Blob(board, id)), &id);
         self.unfinished.insert(Topic::Blob(board, id), Draft::default());
+        *self.counts.entry(board).or_default() += 1;
         id
     }
 
@@ -76,7 +78,7 @@ impl Drafts {
         board: BoardId,
         id: BlobId,
     ) -> Result<BlobId, Error> {
-        let mut draft = self.unfinished.remove(&Topic::Blob(board, id)).ok_or(Error::Interrupted)?;
+        let mut draft = self.take(Topic::Blob(board, id)).ok_or(Error::Interrupted)?;
         let context = &mut core.context;
         context.rows.delete(Table::Draft.of_topic(Topic::Blob(board, id)));
         if draft.leaves.is_empty() {
@@ -152,7 +154,7 @@ impl Drafts {
     }
 
     pub fn abandon<S: Store>(&mut self, rows: &mut Rows<S>, draft: Topic) {
-        if self.unfinished.remove(&draft).is_some() {
+        if self.take(draft).is_some() {
             blob::delete(rows, draft);
         }
     }
@@ -160,6 +162,7 @@ impl Drafts {
     /// The group's rows have been erased.
     pub fn forget(&mut self, group: GroupId) {
         self.unfinished.retain(|topic, _| topic.group() != Some(group));
+        self.counts.retain(|board, _| board.group != group);
     }
 
     /// Those of the unfinished ones.
@@ -167,9 +170,23 @@ impl Drafts {
         self.unfinished.keys().copied()
     }
 
-    /// The board of each unfinished one.
+    /// Of the unfinished ones.
+    pub fn count_on(&self, board: BoardId) -> usize {
+        self.counts.get(&board).copied().unwrap_or(0)
+    }
+
+    fn take(&mut self, draft: Topic) -> Option<Draft> {
+        let (taken, board) = (self.unfinished.remove(&draft)?, draft.board()?);
+        *self.counts.get_mut(&board)? -= 1;
+        if self.count_on(board) == 0 {
+            self.counts.remove(&board);
+        }
+        Some(taken)
+    }
+
+    /// The boards with unfinished ones.
     pub fn boards(&self) -> impl Iterator<Item = BoardId> {
-        self.unfinished.keys().filter_map(Topic::board)
+        self.counts.keys().copied()
     }
 
     /// Call it before the outbox attends to a blob, which it takes for saved once all the chunks that it has are.

@@ -14,6 +14,8 @@ pub enum Error {
     Purged,
     #[error("this device knows of no such board")]
     NoSuchBoard,
+    #[error("this board's id has a mistyped digit")]
+    MistypedBoard,
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     #[error("this device has no record of making that edit")]
@@ -52,7 +54,9 @@ impl Error {
             Error::ReadOnly | Error::NotAdmin => Code::NotAllowed,
             Error::Purged => Code::Purged,
             Error::TooLarge { .. } => Code::TooLarge,
-            Error::UnknownEdit | Error::NoSuchAttachment | Error::NoSuchBoard => Code::NotFound,
+            Error::UnknownEdit | Error::NoSuchAttachment | Error::NoSuchBoard | Error::MistypedBoard => {
+                Code::NotFound
+            }
             Error::Interrupted => Code::Interrupted,
             Error::HoldsWork => Code::RefusedWork,
             Error::AlreadySetUp => Code::HasDevice,

@@ -17,6 +17,8 @@ use super::writer::Writer;
 pub(super) struct Findings {
     /// The last block that has a rival.
     pub last_rival: Option<usize>,
+    /// Some copy is not repeated in a richer one, byte for byte.
+    pub has_differing_copies: bool,
     /// Ids that one copy has collected and another has not, with the last of those copies.
     /// They are rivals unless the place lies in a deleted type.
     pub half_collected: Vec<(Ids, usize)>,
@@ -113,6 +115,7 @@ fn choose_among(
     if pieces.iter().all(|piece| piece.is_repeated_in(&best)) {
         return kept.push((best.block.ids, best.index));
     }
+    findings.has_differing_copies = true;
     let claims: Vec<Vec<Claim>> = pieces.iter().map(|piece| claims_of(*piece)).collect();
     if claims.iter().any(|of_one| of_one.iter().zip(&claims[0]).any(|(one, other)| one.rivals(other))) {
         findings.last_rival = findings.last_rival.max(last);

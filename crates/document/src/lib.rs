@@ -24,6 +24,7 @@ mod pairs;
 mod pruning;
 pub mod published;
 mod reader;
+mod repeats;
 mod restore;
 mod rivals;
 pub mod shedding;

@@ -37,7 +37,11 @@ impl Rivals {
         self.undecided.is_some()
     }
 
-    /// The updates have become one.
+    pub fn are_ruled_out(&self) -> bool {
+        !self.are_found && self.undecided.is_none()
+    }
+
+    /// Some or all of the updates have become one.
     pub fn handle_fold(&mut self) {
         (self.unreviewed, self.undecided) = (None, None);
     }

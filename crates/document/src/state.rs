@@ -12,6 +12,7 @@ use super::ids::{Id, IdSet, Ids};
 use super::outline::{Part, outline};
 use super::pairs::Pairs;
 use super::reader::Reader;
+use super::repeats::is_plain_repeat;
 use super::restore::restoring_update;
 use super::rivals::{Rivals, has_rivals_from};
 use super::union::Union;
@@ -34,6 +35,8 @@ pub struct BoardState {
     /// Since the last call of [`BoardState::take_split`].
     has_split_pair: bool,
     keeps_history: bool,
+    /// How many of the updates were there at [`BoardState::mark`].
+    marked: Option<usize>,
     /// The board is about to keep history, and the content of these deleted ids with it.
     wish: Option<IdSet>,
     catalogue: Catalogue,
@@ -51,10 +54,10 @@ impl BoardState {
     /// Adding an update twice changes nothing, and neither does the order.
     pub fn add(&mut self, update: Bytes) -> Result<(), BadUpdate> {
         let outline = Outline::of(&update)?;
+        if self.may_add_rival(&update, &outline) {
+            self.rivals.note_repeat(self.updates.len());
+        }
         for ids in outline.inserted {
-            if self.held.overlaps(ids) {
-                self.rivals.note_repeat(self.updates.len());
-            }
             // Only a library that cannot split pairs has shown the author's later items, and it puts these ahead of them.
             self.has_split_pair |= self.gate.has_forgone(ids);
             self.held.insert(ids);
@@ -73,6 +76,8 @@ impl BoardState {
                 .for_each(|(ids, _)| self.missing.insert(ids));
         }
         self.keeps_history |= outline.keeps_history;
+        // It may ask for content that the marked updates delete.
+        self.marked.take_if(|_| outline.keeps_history);
         if outline.has_catalogue {
             self.catalogue.merge(Catalogue::in_update(&update)?);
         }
@@ -184,8 +189,7 @@ impl BoardState {
     }
 
     fn has_rival_of(&self, update: &[u8]) -> Result<bool, BadUpdate> {
-        let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
-        if !is_repeat {
+        if !self.may_add_rival(update, &Outline::of(update)?) {
             return Ok(false);
         }
         let board = self.encode();
@@ -196,6 +200,17 @@ impl BoardState {
         // The board may have a mended copy, from an export, and the update the original.
         Ok(differs_through(&self.gate)?
             && differs_through(&self.gate.after(&Union::gather([update, &board], 1)?.0.encode()))?)
+    }
+
+    /// Whether only a pass over the board can tell.
+    fn may_add_rival(&self, update: &[u8], outline: &Outline) -> bool {
+        let inserted = outline.inserted.iter().copied();
+        // An update may even overlap itself.
+        let (count, once) = (|ids: Ids| u64::from(ids.len()), IdSet::from_iter(inserted.clone()));
+        let repeated = once.intersection(&self.held);
+        inserted.map(count).sum::<u64>() > once.runs().map(count).sum()
+            || !(repeated.is_empty()
+                || self.rivals.are_ruled_out() && is_plain_repeat(&self.updates, update, &repeated))
     }
 
     /// Whether something waits for an update that has not come.
@@ -276,6 +291,11 @@ impl BoardState {
 
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
+    }
+
+    /// Of all its updates.
+    pub fn bytes(&self) -> usize {
+        self.updates.iter().map(Bytes::len).sum()
     }
 
     /// Whether it has never had any content.
@@ -372,12 +392,27 @@ impl BoardState {
         union.filter(|_| !self.keeps_history && self.wish.is_none()).map(|union| union.pruned().encode())
     }
 
-    /// Replaces the updates by one, without deleted content, and returns that.
-    pub fn fold(&mut self) -> Bytes {
-        let folded = Bytes::from(self.encode());
-        self.updates = vec![folded.clone()];
+    /// Notes how far the updates go now, for [`BoardState::fold_marked`]. Call it when they could all be folded.
+    pub fn mark(&mut self) {
+        self.marked = Some(self.updates.len());
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.marked.is_some()
+    }
+
+    /// Replaces the marked updates by one, without deleted content. Returns all that the board then has.
+    pub fn fold_marked(&mut self) -> Vec<Bytes> {
+        let later = self.updates.split_off(self.marked.take().expect("they have been marked"));
+        self.updates = [self.encode().into()].into_iter().chain(later).collect();
         self.rivals.handle_fold();
-        folded
+        self.updates.clone()
+    }
+
+    /// The same for all of them.
+    pub fn fold(&mut self) -> Bytes {
+        self.mark();
+        self.fold_marked().remove(0)
     }
 
     /// For a document that fails on the whole.

@@ -413,3 +413,40 @@ fn an_export_names_the_neighbours_that_documents_are_told_of_and_is_no_rival_of_
     assert_eq!((original.check_ids(&export), original.news_in(&export)), (Ok(()), Ok(None)));
     assert!(state_of(&[&export]).has_all_but_deleted_content(&[&restored]));
 }
+
+#[test]
+fn a_repeat_costs_by_its_own_size_and_a_rival_among_repeats_is_found() {
+    let (document, twin) = (YrsDocument::new(1), YrsDocument::new(2));
+    let mut state = state_of(&[&set(&document, "large", "x".repeat(1_000_000))]);
+    let before = union::GATHERED_BYTES.get();
+    for letter in 0..100 {
+        let update = Bytes::from(set(&twin, "letter", letter));
+        for _ in 0..3 {
+            state.check_ids(&update).unwrap();
+            state.add(update.clone()).unwrap();
+            assert!(!state.take_rivals());
+        }
+    }
+    assert!(union::GATHERED_BYTES.get() - before < 100_000);
+    let rival = set(&YrsDocument::new(2), "another", 0);
+    assert!(state.check_ids(&rival).is_err());
+    state.add(rival.into()).unwrap();
+    assert!(state.take_rivals());
+}
+
+#[test]
+fn a_fold_up_to_a_mark_leaves_later_updates_apart_unless_history_begins() {
+    let document = YrsDocument::new(1);
+    let mut state = state_of(&[&set(&document, "key", "first"), &set(&document, "key", "second")]);
+    state.mark();
+    let later = set(&document, "key", "third");
+    state.add(later.clone().into()).unwrap();
+    let whole = state.encode();
+    let [folded, apart] = &state.fold_marked()[..] else { panic!("there are not two") };
+    assert!(!has(folded, b"first") && has(folded, b"second") && *apart == later && state.encode() == whole);
+    state.mark();
+    state.wish_for_history(&[]);
+    let grant = state.grant_history_wish().unwrap();
+    state.add(grant.into()).unwrap();
+    assert!(!state.is_marked());
+}

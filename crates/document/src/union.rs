@@ -7,6 +7,9 @@ use super::copies::{Findings, choose};
 use super::ids::{Id, IdSet};
 use super::reader::{Piece, Reader};
 
+#[cfg(test)]
+thread_local!(pub(super) static GATHERED_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
 #[derive(Clone, Default)]
 pub(super) struct Union<'a> {
     /// In order of their ids, which do not overlap.
@@ -33,6 +36,8 @@ impl<'a> Union<'a> {
         let (mut starts, mut catalogue) = (Vec::new(), Catalogue::default());
         for update in updates {
             starts.push(blocks.len());
+            #[cfg(test)]
+            GATHERED_BYTES.set(GATHERED_BYTES.get() + update.len());
             if update.is_empty() {
                 continue;
             }

@@ -3,12 +3,14 @@
 use std::ops::{Bound, Range, RangeBounds};
 
 use futures_util::stream::{BoxStream, StreamExt, try_unfold};
+use tessellate_wire::Topic;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::oneshot;
 
 use crate::options::fresh_random;
 use crate::shared::{Core, State};
-use crate::{BlobId, Board, BoardId, EditId, Error, Pending, Piece, Result};
+use crate::waits::Subject;
+use crate::{BlobId, Board, EditId, Error, Pending, Piece, Result};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -18,7 +20,7 @@ impl Board {
     pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
         self.shared().act(|state| {
             let blob = state.device.add_attachment(self.id(), content)?;
-            Ok(await_upload(state, self.id(), blob))
+            Ok(await_upload(state, blob))
         })
     }
 
@@ -27,7 +29,10 @@ impl Board {
     pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
         match self.shared().act(|state| Ok(state.device.attachment(self.id(), blob)?))? {
             Some(content) => Ok(content),
-            None => self.shared().wait_for(|state| Ok(state.device.attachment(self.id(), blob)?)).await,
+            None => {
+                let fetched = |state: &mut State| Ok(state.device.attachment(self.id(), blob)?);
+                self.shared().wait_on(self.subject_of(blob), fetched).await
+            }
         }
     }
 
@@ -59,7 +64,7 @@ impl Board {
         }
         shared.act(|state| {
             let blob = state.device.finish_attachment(id, draft)?;
-            Ok(await_upload(state, self.id(), blob))
+            Ok(await_upload(state, blob))
         })
     }
 
@@ -95,7 +100,11 @@ impl Board {
             }
             Ok(piece?)
         };
-        self.shared().wait_for(read).await
+        self.shared().wait_on(self.subject_of(blob), read).await
+    }
+
+    fn subject_of(&self, blob: BlobId) -> Subject {
+        Subject::Topic(Topic::Blob(self.id(), blob))
     }
 }
 
@@ -111,9 +120,9 @@ impl<F: FnMut(&mut Core)> Drop for OnDrop<'_, F> {
     }
 }
 
-fn await_upload(state: &mut State, board: BoardId, blob: BlobId) -> (BlobId, Pending<()>) {
+fn await_upload(state: &mut State, blob: BlobId) -> (BlobId, Pending<()>) {
     let (waiter, saved) = oneshot::channel();
-    state.uploads.insert(blob, (board, waiter));
+    state.uploads.insert(blob, waiter);
     (blob, Pending(saved))
 }
 

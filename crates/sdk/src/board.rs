@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use tessellate_device::{BadUpdate, BoardState, Document, KeyOutcome, MapKey, YrsDocument};
+use tessellate_wire::Topic;
 use yrs::{Transact, Transaction, TransactionMut};
 
 use crate::options::fresh_random;
 use crate::shared::{Core, Shared};
 use crate::view::{Backlog, View};
+use crate::waits::Subject;
 use crate::{BoardId, BoardKey, BoardStatus, EditId, EditState, Error, Group, Result};
 
 /// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
@@ -141,7 +143,7 @@ impl Board {
             EditState::Saved => Ok(Some(())),
             EditState::Refused => Err(Error::EditRefused),
         };
-        self.shared().wait_for(|state| is_saved(&state.device)).await
+        self.shared().wait_on(Subject::Edit(edit), |state| is_saved(&state.device)).await
     }
 
     /// Does [`Group::sync`], and waits until the device has all that a majority of relays held at this call.
@@ -180,7 +182,9 @@ impl Board {
             true => Err(Error::Purged),
             false => Ok(is_read(device, call)?.then_some(())),
         };
-        self.shared().wait_for(|state| has_ended(&state.device)).await?;
+        self.shared()
+            .wait_on(Subject::Topic(Topic::Board(self.id)), |state| has_ended(&state.device))
+            .await?;
         if let Some(backlog) = self.backlog()? {
             tokio::task::spawn_blocking(move || backlog.wait()).await.map_err(|_| Error::Closed)?;
         }

@@ -145,7 +145,8 @@ impl Driver {
         if std::mem::take(&mut state.was_offline) {
             self.inputs.extend(self.links.drain(..).map(|(connection, _)| Input::Closed(connection)));
         }
-        state.device.set_clock(clock());
+        let clock = clock();
+        state.device.set_clock(clock);
         for input in self.inputs.drain(..) {
             match input {
                 Input::Step(connection) => state.device.handle_progress(connection),
@@ -163,12 +164,14 @@ impl Driver {
             self.carry_out(output, state, cx);
         }
         while let Some(event) = state.device.poll_event() {
+            state.waits.handle_event(&event);
             let Some(event) = Event::of(event) else { continue };
             tell_listeners(state, &event);
             self.events.push(event);
         }
         state.end_dropped_uploads();
-        self.set_alarm(state.device.deadline());
+        state.waits.end_turn(state.device.attended(), clock.now);
+        self.set_alarm(state.device.deadline().into_iter().chain(state.waits.sweep_at).min());
         if state.is_closing {
             self.closing = Some(state.device.store().0.sync());
         }

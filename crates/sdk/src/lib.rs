@@ -32,6 +32,7 @@ mod tokens;
 mod trash;
 mod versions;
 mod view;
+mod waits;
 
 pub use board::{Board, document_of};
 pub use client::{Client, generate_recovery_key, next_recovery_key};

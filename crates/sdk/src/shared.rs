@@ -12,12 +12,13 @@ use std::time::{Instant, SystemTime};
 use futures_util::task::AtomicWaker;
 use tessellate_device::membership::{ChangeId, Committed};
 use tessellate_device::{Connectivity, Device};
-use tessellate_wire::{BlobId, BoardId, Clock, Time};
+use tessellate_wire::{BlobId, BoardId, Clock, Time, Topic};
 use tokio::sync::{Notify, broadcast, oneshot};
 
 use crate::event::Event;
 use crate::storage::AnyStorage;
 use crate::view::View;
+use crate::waits::{Subject, Waits};
 use crate::{Error, Result};
 
 pub(crate) type Core = Device<AnyStorage, View>;
@@ -41,7 +42,8 @@ pub(crate) struct State {
     /// How many handles each open board has.
     pub open_boards: HashMap<BoardId, usize>,
     pub outcomes: HashMap<ChangeId, oneshot::Sender<Result<Committed>>>,
-    pub uploads: HashMap<BlobId, (BoardId, oneshot::Sender<Result<()>>)>,
+    pub uploads: HashMap<BlobId, oneshot::Sender<Result<()>>>,
+    pub waits: Waits,
     /// Made on first use, since its buffer is the largest part of an idle client.
     pub events: Option<broadcast::Sender<Event>>,
 }
@@ -65,16 +67,20 @@ impl State {
 
     pub fn end_upload(&mut self, blob: BlobId, outcome: Result<()>) {
         // A send fails if the app has stopped waiting, which it may.
-        self.uploads.remove(&blob).into_iter().for_each(|(_, waiter)| _ = waiter.send(outcome.clone()));
+        self.uploads.remove(&blob).into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
     }
 
     /// No event tells of those.
     pub fn end_dropped_uploads(&mut self) {
-        let dropped =
-            self.uploads.extract_if(|blob, (board, _)| self.device.has_dropped_attachment(*board, *blob));
-        dropped.for_each(|(_, (_, waiter))| {
-            _ = waiter.send(Err(tessellate_device::Error::NoSuchAttachment.into()))
-        });
+        for topic in self.device.attended() {
+            if let Topic::Blob(board, blob) = topic
+                && self.uploads.contains_key(blob)
+                && self.device.has_dropped_attachment(*board, *blob)
+                && let Some(waiter) = self.uploads.remove(blob)
+            {
+                _ = waiter.send(Err(tessellate_device::Error::NoSuchAttachment.into()));
+            }
+        }
     }
 }
 
@@ -89,6 +95,7 @@ impl Shared {
             open_boards: HashMap::new(),
             outcomes: HashMap::new(),
             uploads: HashMap::new(),
+            waits: Waits::default(),
             events: None,
         };
         Shared {
@@ -127,13 +134,7 @@ impl Shared {
 
     /// Asks `condition` now and after each turn, until it answers or fails.
     pub async fn wait_for<T>(&self, mut condition: impl FnMut(&mut State) -> Result<Option<T>>) -> Result<T> {
-        if self.read(|state| Ok(state.device.connectivity() == Connectivity::Offline))? {
-            // A client that is closing may still have the answer.
-            let _ = self.act(|state| {
-                state.device.hurry();
-                Ok(())
-            });
-        }
+        self.hurry_if_offline()?;
         loop {
             let turn_ended = self.turn_ended.notified();
             if let Some(answer) = self.read(&mut condition)? {
@@ -141,6 +142,35 @@ impl Shared {
             }
             turn_ended.await;
         }
+    }
+
+    /// The same, but among many waits only after the turns that concern the subject.
+    pub async fn wait_on<T>(
+        &self,
+        subject: Subject,
+        mut condition: impl FnMut(&mut State) -> Result<Option<T>>,
+    ) -> Result<T> {
+        self.hurry_if_offline()?;
+        loop {
+            let ask = |state: &mut State| {
+                Ok(condition(state)?.ok_or_else(|| state.waits.bell(subject).notified_owned()))
+            };
+            match self.read(ask)? {
+                Ok(answer) => return Ok(answer),
+                Err(woken) => woken.await,
+            }
+        }
+    }
+
+    fn hurry_if_offline(&self) -> Result<()> {
+        if self.read(|state| Ok(state.device.connectivity() == Connectivity::Offline))? {
+            // A client that is closing may still have the answer.
+            let _ = self.act(|state| {
+                state.device.hurry();
+                Ok(())
+            });
+        }
+        Ok(())
     }
 
     pub fn request_close(&self) {
@@ -202,7 +232,8 @@ impl std::ops::Deref for Handle {
 fn halt(state: &mut Result<State>, reason: Error) {
     let Ok(running) = state else { return };
     running.outcomes.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
-    running.uploads.drain().for_each(|(_, (_, waiter))| drop(waiter.send(Err(reason.clone()))));
+    running.uploads.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
+    running.waits.wake_all();
     *state = Err(reason);
 }
 

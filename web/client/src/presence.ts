@@ -5,8 +5,10 @@ import * as encoding from 'lib0/encoding';
 import { applyAwarenessUpdate, encodeAwarenessUpdate, removeAwarenessStates } from 'y-protocols/awareness';
 import type { Awareness } from 'y-protocols/awareness';
 
+import type { SignedState } from './protocol.js';
 import type { UserId } from './types.js';
 
+type Entry = [client: number, clock: number, state: string];
 type Changes = Record<'added' | 'updated' | 'removed', number[]>;
 
 /** Presence may be lost on the way, and Yjs renews it only every 15 seconds. */
@@ -17,10 +19,11 @@ export class Presence {
   readonly users = new Map<number, UserId>();
   /** The id that each user's client has here, by both. Like the awareness's clocks, it outlasts the state. */
   private readonly localIds = new Map<string, number>();
-  private readonly takenIds = new Set<number>();
+  /** The user of each of those. */
+  private readonly owners = new Map<number, UserId>();
   private spareId = Number.MAX_SAFE_INTEGER;
   private isDestroyed = false;
-  private sender: UserId | undefined;
+  private isReceiving = false;
   private repeats: ReturnType<typeof setTimeout>[] = [];
 
   constructor(
@@ -34,12 +37,13 @@ export class Presence {
 
   announce(): void {
     if (this.isDestroyed) return;
-    // The state is set again, since others ignore one whose clock has not risen.
-    const renew = () => this.awareness.setLocalState(this.awareness.getLocalState());
-    renew();
+    this.renew();
     this.repeats.forEach(clearTimeout);
-    this.repeats = REPEAT_AFTER_MS.map((ms) => setTimeout(renew, ms));
+    this.repeats = REPEAT_AFTER_MS.map((ms) => setTimeout(this.renew, ms));
   }
+
+  /** The state is set again, since others ignore one whose clock has not risen. */
+  readonly renew = (): void => this.awareness.setLocalState(this.awareness.getLocalState());
 
   /** Tells the others that this client has gone, and forgets them. Its own state is kept for its return. */
   leave(): void {
@@ -54,16 +58,20 @@ export class Presence {
     awareness.on('update', this.handleUpdate);
   }
 
-  receive(user: UserId, updates: Uint8Array[]): void {
-    this.sender = user;
-    for (const update of updates) {
-      try {
-        applyAwarenessUpdate(this.awareness, this.withLocalIds(user, update), this.origin);
-      } catch (error) {
-        console.warn('Skipped a presence message', error);
+  /** They make one update of the awareness, so that the app draws once. */
+  receive(states: SignedState[]): void {
+    const entries = states.flatMap(([user, update]) => skippingErrors(() => this.read(user, update)) ?? []);
+    const update = encoding.encode((encoder) => {
+      encoding.writeVarUint(encoder, entries.length);
+      for (const [client, clock, state] of entries) {
+        encoding.writeVarUint(encoder, client);
+        encoding.writeVarUint(encoder, clock);
+        encoding.writeVarString(encoder, state);
       }
-    }
-    this.sender = undefined;
+    });
+    this.isReceiving = true;
+    skippingErrors(() => applyAwarenessUpdate(this.awareness, update, this.origin));
+    this.isReceiving = false;
   }
 
   destroy(): void {
@@ -79,34 +87,29 @@ export class Presence {
     const key = `${user} ${String(client)}`;
     let id = this.localIds.get(key);
     if (id !== undefined) return id;
-    for (id = client; id === this.awareness.clientID || this.takenIds.has(id);) id = this.spareId--;
+    for (id = client; id === this.awareness.clientID || this.owners.has(id);) id = this.spareId--;
     this.localIds.set(key, id);
-    this.takenIds.add(id);
+    this.owners.set(id, user);
     return id;
   }
 
-  private withLocalIds(user: UserId, update: Uint8Array): Uint8Array {
-    const decoder = decoding.createDecoder(update);
-    const entries: [client: number, clock: number, state: string][] = [];
+  private read(user: UserId, update: Uint8Array): Entry[] {
+    const [decoder, entries] = [decoding.createDecoder(update), [] as Entry[]];
     for (let left = decoding.readVarUint(decoder); left > 0; left--) {
       const [client, clock] = [decoding.readVarUint(decoder), decoding.readVarUint(decoder)];
       const state = decoding.readVarString(decoder);
+      // A malformed one must not cost the others theirs.
+      JSON.parse(state);
       if (client !== this.awareness.clientID) entries.push([this.localId(user, client), clock, state]);
     }
-    return encoding.encode((encoder) => {
-      encoding.writeVarUint(encoder, entries.length);
-      for (const [client, clock, state] of entries) {
-        encoding.writeVarUint(encoder, client);
-        encoding.writeVarUint(encoder, clock);
-        encoding.writeVarString(encoder, state);
-      }
-    });
+    return entries;
   }
 
   private readonly noteUsers = ({ added, updated, removed }: Changes) => {
     for (const client of removed) this.users.delete(client);
     for (const client of [...added, ...updated]) {
-      if (this.sender && client !== this.awareness.clientID) this.users.set(client, this.sender);
+      const user = this.owners.get(client);
+      if (this.isReceiving && user && client !== this.awareness.clientID) this.users.set(client, user);
     }
   };
 
@@ -117,4 +120,13 @@ export class Presence {
       this.send(encodeAwarenessUpdate(this.awareness, [own]));
     else if (added.length > 0) this.announce();
   };
+}
+
+function skippingErrors<T>(work: () => T): T | undefined {
+  try {
+    return work();
+  } catch (error) {
+    console.warn('Skipped a presence message', error);
+    return undefined;
+  }
 }

@@ -113,8 +113,12 @@ export type FromView = { view: string } &
     /** Whether it holds edits that no catch-up can carry. */
     | { type: 'unsendable'; hasUnsendable: boolean }
     | { type: 'presence'; update: Uint8Array }
+    | { type: 'presence-taken' }
     | { type: 'close' }
   );
+
+/** An update of the awareness. */
+export type SignedState = [user: UserId, update: Uint8Array];
 
 export type ToView = { view: string } &
   /** The page answers with a catch-up. It comes again whenever the host needs one. Given a `copy`, it says `onlyTidies`. */
@@ -122,7 +126,9 @@ export type ToView = { view: string } &
     | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState; copy?: Uint8Array }
     | { type: 'updates'; updates: Uint8Array[] }
     | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
-    | { type: 'presence'; user: UserId; updates: Uint8Array[] }
+    /** No more come until the page answers with `presence-taken`. */
+    | { type: 'presence'; states: SignedState[] }
+    | { type: 'renew-presence' }
     | { type: 'reset' }
     /** To a view that only follows the save state: its document may hold refused edits that the device has erased. */
     | { type: 'discarded' }

@@ -15,6 +15,7 @@ import { platform } from './platform/index.js';
 import { prepareUndo } from './preparing-undo.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
+import { SaveWaits } from './save-waits.js';
 import { StrandedSubdocuments, type Subdocuments, watchersOf } from './subdocuments.js';
 import { DelegatedSubdocuments, SyncedSubdocuments, noteSynced } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
@@ -83,6 +84,10 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly courier: Courier;
   /** Each runs after every change until it returns true. */
   private readonly waits = new Set<() => boolean>();
+  private readonly saveWaits = new SaveWaits(
+    () => this.client.tab.call('flushBoard', this.board.id, !!this.inner),
+    () => this.endWaits(),
+  );
   private toldSaveState: SaveState = 'saving';
   private isDestroyed = false;
   private isReleased = false;
@@ -216,27 +221,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return new Promise((resolve, reject) => {
       if (this.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
       if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
-      let [isAsked, isSaved] = [false, false];
       const isStored = this.markStored();
-      const end = () => {
-        isSaved = true;
-        this.endWaits();
-      };
-      this.waits.add(() => {
-        const [state, { closedBy }] = [this.saveState, this.client.tab];
-        if (!isAsked && (state === 'local' || (state === 'saving' && isStored())) && !this.borrows) {
-          isAsked = true;
-          // The device has every edit so far, and later ones may keep the state from ever being `saved`.
-          // The state also tells of any failure.
-          this.client.tab.call('flushBoard', this.board.id, !!this.inner).then(end, () => undefined);
-        }
-        if (state === 'saved' || (isSaved && state !== 'refused')) resolve();
-        else if (state === 'refused') reject(new TessellateError('refused-work', 'some edits were refused'));
-        else if (closedBy) reject(closedBy);
-        else if (this.hasGivenUp) reject(new TessellateError('unsaved', UNSENT));
-        else return false;
-        return true;
-      });
+      this.saveWaits.add({ isStored: () => this.saveState === 'local' || isStored(), resolve, reject });
       this.endWaits();
     });
   }
@@ -342,7 +328,10 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     ) {
       this.presence.announce();
     } else if (message.type === 'presence') {
-      this.presence.receive(message.user, message.updates);
+      this.presence.receive(message.states);
+      this.client.tab.send({ type: 'presence-taken', view: message.view });
+    } else if (message.type === 'renew-presence') {
+      this.presence.renew();
     } else if (message.type === 'reset') {
       this.emit('reset', []);
     } else if (message.type === 'error') {
@@ -361,7 +350,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private endWaits(): void {
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);
-    if (this.isDestroyed && this.waits.size === 0) this.courier.detach();
+    if (!this.saveWaits.areEnded) {
+      const unsent = this.hasGivenUp ? new TessellateError('unsaved', UNSENT) : undefined;
+      const end = this.client.tab.closedBy ?? unsent;
+      this.saveWaits.review({ state: this.saveState, borrows: this.borrows, end });
+    }
+    if (this.isDestroyed && this.waits.size === 0 && this.saveWaits.areEnded) this.courier.detach();
   }
 
   /** A newcomer's greeting is dropped if it arrives before its epoch does, so the greeting starts here too. */

@@ -6,6 +6,7 @@ import { type Failure, TessellateError, errorOf, failureOf, storageCleared } fro
 import { type Location, platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, digestOf, names, secretOf } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
+import { Storing } from './storing.js';
 import type { BoardId, DeviceId, Options, StoreOptions } from './types.js';
 import type { Calls } from './worker/calls.js';
 
@@ -44,6 +45,7 @@ interface Call {
   request: Request & { type: 'call' };
   resolve: (result: never) => void;
   reject: (error: Error) => void;
+  endStoring: (() => void) | undefined;
 }
 
 export class Tab {
@@ -59,6 +61,8 @@ export class Tab {
   private readonly inbox: BroadcastChannel;
   private readonly everyone: BroadcastChannel;
   private readonly views = new Map<string, View>();
+  private readonly viewsByBoard = new Map<BoardId, Set<View>>();
+  private readonly storing = new Storing((board) => this.viewsByBoard.get(board)?.forEach((view) => view.refresh()));
   private readonly calls = new Map<number, Call>();
   /** Attachments that the tab is reading. */
   private readonly reading = new Map<Promise<unknown>, { board: BoardId; mayStall: boolean }>();
@@ -112,42 +116,30 @@ export class Tab {
         mayStart: true,
       } as const;
       this.send(request);
-      this.calls.set(request.id, { request, resolve, reject });
-      if (STORING.has(method)) queueMicrotask(() => this.refreshViews());
+      const endStoring = STORING.has(method) ? this.storing.begin(args[0] as BoardId) : undefined;
+      this.calls.set(request.id, { request, resolve, reject, endStoring });
     });
   }
 
   /** Counts the work as unstored until it ends. If the app's stream may stall it, only its group's {@link flush} waits. */
   whileReading<T>(board: BoardId, work: Promise<T>, mayStall = false): Promise<T> {
     this.reading.set(work, { board, mayStall });
-    queueMicrotask(() => this.refreshViews());
+    const endStoring = this.storing.begin(board);
     return work.finally(() => {
       this.reading.delete(work);
-      this.refreshViews();
+      endStoring();
     });
   }
 
   /** Whether this tab has handed over work, for this board or any, that is not known to be on disk. */
   isStoring(board?: BoardId): boolean {
-    for (const { request } of this.calls.values())
-      if (STORING.has(request.method) && (board === undefined || request.args[0] === board)) return true;
-    return (
-      this.hasLostWork || [...this.reading.values()].some((one) => board === undefined || one.board === board)
-    );
+    return this.hasLostWork || this.storing.has(board);
   }
 
   /** Returns a test of whether the work that has been handed over for the board so far is on disk. */
   markStored(board: BoardId): () => boolean {
-    const calls = [...this.calls].filter(
-      ([, { request }]) => STORING.has(request.method) && request.args[0] === board,
-    );
-    const reads = [...this.reading].filter(([, one]) => one.board === board);
-    return () =>
-      !(
-        this.hasLostWork ||
-        calls.some(([id]) => this.calls.has(id)) ||
-        reads.some(([work]) => this.reading.has(work))
-      );
+    const hasEnded = this.storing.mark(board);
+    return () => !this.hasLostWork && hasEnded();
   }
 
   get isReadingStream(): boolean {
@@ -159,11 +151,17 @@ export class Tab {
   }
 
   attach(id: string, view: View): void {
-    if (!this.closedBy) this.views.set(id, view);
+    if (!this.closedBy) {
+      this.views.set(id, view);
+      this.viewsByBoard.set(view.board, (this.viewsByBoard.get(view.board) ?? new Set<View>()).add(view));
+    }
     view.open();
   }
 
   detach(id: string): void {
+    const view = this.views.get(id);
+    if (view && this.viewsByBoard.get(view.board)?.delete(view) && !this.viewsByBoard.get(view.board)?.size)
+      this.viewsByBoard.delete(view.board);
     this.views.delete(id);
     this.send({ type: 'close', view: id });
   }
@@ -205,8 +203,9 @@ export class Tab {
     for (const listener of this.onClose) listener();
     this.onClose.clear();
     queueMicrotask(() => {
-      this.refreshViews();
+      for (const view of this.views.values()) view.refresh();
       this.views.clear();
+      this.viewsByBoard.clear();
     });
     return this.candidate.withdraw();
   }
@@ -221,10 +220,6 @@ export class Tab {
     }
     await whenAborted(signal);
     release();
-  }
-
-  private refreshViews(): void {
-    for (const view of this.views.values()) view.refresh();
   }
 
   private greet(): void {
@@ -281,7 +276,7 @@ export class Tab {
       if (message.isListed) this.send({ type: 'answered', id: message.id });
       if (message.failure) call?.reject(errorOf(message.failure));
       else call?.resolve(message.result as never);
-      if (call && STORING.has(call.request.method)) this.refreshViews();
+      call?.endStoring?.();
     } else {
       if (message.type === 'welcome') {
         if ((this.device ??= message.device) !== message.device) return this.stop(storageCleared());

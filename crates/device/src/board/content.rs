@@ -69,6 +69,8 @@ pub(super) struct Content<D> {
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
+    /// The last own edit that was unsaved when the state was marked.
+    last_before_mark: Option<EditId>,
     unapplied: Vec<(Edits, u64, Bytes)>,
     unapplied_bytes: usize,
     /// What is shown is stored in the same turn, since a device that is removed could not read it again.
@@ -156,6 +158,7 @@ impl<D: Document> Content<D> {
             has_lost_premises: core.context.rows.get_bytes(&lost_premises::key(board)).is_some(),
             has_given_up: false,
             journal,
+            last_before_mark: None,
             unapplied: Vec::new(),
             unapplied_bytes: 0,
             is_checkpoint_due: false,
@@ -256,6 +259,7 @@ impl<D: Document> Content<D> {
 
     /// The same for an edit that replaces unsaved ones. If it is refused, only one copy of those can be shed.
     pub fn note_replacement<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: Bytes) {
+        self.last_before_mark = None;
         self.count_own(core, edits, &update);
         self.add_and_store(core, self.state.lacked_of(&update).into(), false);
     }
@@ -472,20 +476,35 @@ impl<D: Document> Content<D> {
         }
     }
 
-    pub fn checkpoint_if_due<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+    pub fn checkpoint_if_due<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox, cursor: &Cursor) {
         if self.is_checkpoint_due {
-            self.checkpoint(core, cursor);
+            self.checkpoint(core, outbox, cursor);
         }
     }
 
-    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+    /// An unsaved edit may have to be shed, so it must stay an update of its own. A writer that never rests always has
+    /// one. So the board is marked, and folded up to there once the edits before the mark are saved.
+    fn fold<S: Store>(&mut self, core: &Core<S>, outbox: &Outbox) -> Option<Vec<Bytes>> {
+        let (rows, topic) = (&core.context.rows, Topic::Board(self.board));
+        let is_due = self.journal.wants_folding() && !self.is_tainted && self.dispute.is_none();
+        if !is_due || !self.may_fold() || interim::is_marked(rows, self.board) {
+            return None;
+        }
+        if outbox.unsaved_edits(self.board).next().is_none() {
+            return Some(vec![self.state.fold()]);
+        }
+        let Some(last) = self.last_before_mark.filter(|_| self.state.is_marked()) else {
+            self.last_before_mark = outbox.unsaved_edits(self.board).last().map(|(edits, _)| edits.last());
+            self.state.mark();
+            return None;
+        };
+        let saved: Option<u64> = rows.get(&Table::Saved.of_stream(topic, last.stream));
+        (saved > Some(last.sequence)).then(|| self.state.fold_marked())
+    }
+
+    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox, cursor: &Cursor) {
         self.replica.review_fragments(core, cursor, self.dispute.is_some());
-        // An unsaved edit may have to be shed, so it must stay an update of its own.
-        let is_unsaved =
-            || core.context.sending.get(&self.board.group).is_some_and(|(all, _)| all.contains(&self.board));
-        let is_due =
-            self.journal.wants_folding() && !is_unsaved() && !self.is_tainted && self.dispute.is_none();
-        let state = (is_due && self.may_fold()).then(|| self.state.fold());
+        let state = self.fold(core, outbox);
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();
             self.replica.pending.evidence.prune(cursor, &unjudged);

@@ -110,13 +110,13 @@ impl Journal {
         self.later_bytes > self.first_row_bytes.max(FOLD_BYTES)
     }
 
-    /// With a `state`, that replaces every update so far.
+    /// With a `state`, those updates replace every update so far.
     pub fn write<S: Store>(
         &mut self,
         rows: &mut Rows<S>,
         cursor: &Cursor,
         replica: &mut Replica,
-        state: Option<Bytes>,
+        state: Option<Vec<Bytes>>,
     ) {
         let topic = Topic::Board(self.board);
         let changed = std::mem::take(&mut replica.changed_streams);
@@ -126,7 +126,7 @@ impl Journal {
         let row = if let Some(state) = state {
             self.rows.by_ref().for_each(|number| rows.delete(Table::Journal.numbered(topic, number)));
             Row {
-                updates: vec![state],
+                updates: state,
                 streams: replica.streams.clone().into_iter().collect(),
                 fragments: replica.assemblies.all.clone(),
                 endings,

@@ -186,6 +186,15 @@ impl<D: Document> Board<D> {
         })
     }
 
+    /// Whether no saved edit names the attachment, since its author notes it in the catalogue ahead of any.
+    pub fn rules_out(&self, blob: BlobId) -> bool {
+        self.is_synced && !self.has_noted(blob)
+    }
+
+    pub fn has_noted(&self, blob: BlobId) -> bool {
+        self.state().is_some_and(|state| state.catalogue().has_attachment(&blob))
+    }
+
     /// Each stream's edits that have been merged, from its first on.
     pub fn merged_edits(&self) -> Vec<Edits> {
         let streams = self.full.iter().flat_map(|full| &full.content.replica.streams);
@@ -376,14 +385,14 @@ impl<D: Document> Board<D> {
         Board { takes_pages: false, ..Board::with(self.id, self.full.map(|full| full.rebuild(core, outbox))) }
     }
 
-    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
-        self.full.iter_mut().for_each(|full| full.content.checkpoint(core, &self.feed.cursor));
+    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) {
+        self.full.iter_mut().for_each(|full| full.content.checkpoint(core, outbox, &self.feed.cursor));
     }
 
     /// Stores what the next opening needs. An edit from this very turn may have yet to be held back.
     pub fn close<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         self.full.iter_mut().for_each(|full| full.content.advance_premises(core, outbox, &self.feed));
-        self.checkpoint(core);
+        self.checkpoint(core, outbox);
         if self.feed.is_subscribed() {
             outbox.note_held(self.feed.topic, self.feed.cursor.heads());
         }
@@ -616,7 +625,7 @@ impl<D: Document> Board<D> {
             core.context.agenda.touch(self.feed.topic);
         }
         if let Some(full) = &mut self.full {
-            full.content.checkpoint_if_due(core, &self.feed.cursor);
+            full.content.checkpoint_if_due(core, outbox, &self.feed.cursor);
             if full.folding_mut().is_some_and(Folding::take_question)
                 | full.recovering.take_question()
                 | full.inquiry.is_due(core, &mut full.content)

@@ -3,19 +3,16 @@
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BoardId, BoardKey, DeviceId, Time, Topic};
+use tessellate_wire::{BoardId, BoardKey, DeviceId, Topic};
 
 use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
-use crate::reading::listed::Listed;
 use crate::reading::news::{News, is_untouched};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
-use crate::{Document, Edits, Event, Store};
+use crate::{Document, Edits, Store};
 
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
 pub(super) const AT_ONCE: usize = 4;
@@ -144,7 +141,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let (context, wish) = (&mut self.core.context, self.snapshot_wishes.remove(&id));
         let until = context.now() + LONGEST_BACKSTAGE;
-        context.backstage.insert(id, Backstage { wish, until, busy_at: Time(0), seen: 0, is_read: false });
+        context.backstage.insert(id, Backstage { wish, until, ..Backstage::default() });
         self.load_backstage(id);
         true
     }
@@ -157,7 +154,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let document = D::empty(self.core.context.rng.random());
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         let seen = count_foreign(&board, self.core.id);
-        self.core.context.backstage.entry(id).and_modify(|backstage| backstage.seen = seen);
+        self.core.context.backstage.entry(id).and_modify(|it| (it.seen, it.reported) = (seen, seen));
         self.follow_live(id, board);
     }
 
@@ -199,7 +196,8 @@ impl<S: Store, D: Document> Device<S, D> {
         if is_busy {
             backstage.busy_at = context.clock.now;
         }
-        let (until, busy_at) = (backstage.until, backstage.busy_at);
+        let (until, busy_at, is_synced) = (backstage.until, backstage.busy_at, board.is_synced());
+        let followed_until = self.pace_refreshes(id, is_synced);
         // A board that waits for a place may be the one whose snapshot would make room for this one's edits.
         let may_wait_for_room = self.awaiting_backstage.is_empty() || self.outbox.awaits_review(id);
         let is_needed = is_busy
@@ -209,8 +207,8 @@ impl<S: Store, D: Document> Device<S, D> {
             || self.doubtful_uploads.contains_key(&id)
             || self.needs_reading(id);
         let is_crowded = !self.awaiting_backstage.is_empty() || self.taken_places() > AT_ONCE;
-        let linger = if !is_crowded { LINGER } else { Duration::ZERO };
-        let until = if is_needed { until } else { busy_at + linger };
+        let lingers_until = if is_crowded { busy_at } else { followed_until.max(busy_at + LINGER) };
+        let until = if is_needed { until } else { lingers_until };
         if !self.is_followed_index(id) && self.core.context.is_due(Topic::Board(id), until) {
             self.leave_backstage(id);
         }
@@ -218,26 +216,15 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Must come before the app changes the board, since the document here is not the app's.
     pub(super) fn leave_backstage(&mut self, id: BoardId) {
-        let Some(backstage) = self.core.context.backstage.get(&id) else { return };
-        if backstage.is_read || self.count_foreign_edits(id) > backstage.seen {
-            self.report_refreshed(id);
+        if self.core.context.is_backstage(id) {
+            self.report_if_owed(id);
+            self.close_board(id);
         }
-        self.close_board(id);
     }
 
     /// How many edits of other devices an open board holds.
     pub(super) fn count_foreign_edits(&self, id: BoardId) -> u64 {
         self.boards.get(&id).map_or(0, |board| count_foreign(board, self.core.id))
-    }
-
-    pub(super) fn report_refreshed(&mut self, id: BoardId) {
-        let context = &mut self.core.context;
-        if let Some(board) = self.boards.get(&id)
-            && Listed::load(&context.rows, id).is_some_and(|listed| listed.is_kept_current)
-            && let Some(Ok(update)) = board.state().map(|state| state.showable_of(state.encode_with(&[])))
-        {
-            context.emit(Event::Refreshed { board: id, update });
-        }
     }
 
     /// The edits that an open board holds. [`Event::Merged`](crate::Event::Merged) does not tell of those that it had when it was opened,

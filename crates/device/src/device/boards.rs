@@ -33,9 +33,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 crate::membership::Error::Invalid("this id is reserved for a group's titles".into()).into()
             );
         }
+        self.check_spelling(id)?;
         if !self.prepare_board(id) {
             return Err(crate::StoreError("a board was opened before it was loaded".into()).into());
         }
+        self.report_if_owed(id);
         self.core.context.backstage.remove(&id);
         self.boards.get_mut(&id).into_iter().for_each(|board| board.close(&mut self.core, &mut self.outbox));
         let board = Board::open(&mut self.core, &self.outbox, id, document);
@@ -70,6 +72,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.report_refreshed(id);
         }
         self.unwatched.remove(&id);
+        self.asked_refreshes.remove(&id);
         self.core.context.backstage.remove(&id);
         if let Some(mut board) = self.boards.remove(&id) {
             self.shorthand.forget(id);
@@ -87,7 +90,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Stores what groups and open boards have read since they were last stored. Call it before the last turn.
     pub fn checkpoint(&mut self) {
         self.core.membership.write_states_now();
-        self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core));
+        self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core, &self.outbox));
     }
 
     pub(super) fn watches_for_news(&self, id: BoardId) -> bool {
@@ -127,6 +130,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Call it before changing the document.
     pub fn check_writable(&self, id: BoardId) -> Result<(), Error> {
         self.core.context.rows.check()?;
+        if !self.boards.contains_key(&id) {
+            self.check_spelling(id)?;
+        }
         match self.core.standing(id.group) {
             _ if self.is_purged(id) => Err(Error::Purged),
             Standing::Creator | Standing::Writer => Ok(()),
@@ -144,7 +150,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let was_member = || {
             [Table::Cursor, Table::Tainted].iter().any(|table| rows.get_bytes(&table.of_board(id)).is_some())
         };
-        self.check_writable(id).is_ok() || (is_joining() && !was_member() && rows.check().is_ok())
+        self.check_writable(id).is_ok()
+            || (is_joining() && !was_member() && rows.check().is_ok() && self.check_spelling(id).is_ok())
     }
 
     /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.

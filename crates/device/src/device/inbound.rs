@@ -432,7 +432,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 .for_each(|mailbox| mailbox.handle_heads(heads.clone(), &trimmed));
         };
         core.membership.handle_relay_epoch(&mut core.context, id.group, epoch);
-        self.outbox.touch_uploads(&mut core.context);
+        self.outbox.touch_stalled_uploads(&mut core.context);
         self.outbox.note_held(topic, heads.clone());
         if let Some(board) = self.boards.get_mut(&id) {
             board.handle_heads(&mut self.outbox, heads, trimmed, snapshots, retained);

@@ -3,7 +3,7 @@
 //! Every call that reports work, waits for it or could lose it asks here. Each kind is counted from the rows that hold
 //! the work itself, so no crash can leave the ledger saying anything else.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use tessellate_wire::{BoardId, BoardKey, GroupId, Topic};
 
@@ -24,7 +24,7 @@ pub struct WorkSoFar {
 enum Stage {
     Start,
     Streams(Vec<Topic>),
-    Uploads(Vec<Topic>),
+    Uploads(VecDeque<Topic>),
     /// With the last of them.
     Edits(Option<EditId>),
 }
@@ -43,9 +43,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The board's page of the ledger. It fills in only the counts of work.
     pub(super) fn work_on(&self, id: BoardId) -> BoardStatus {
         let mut work = BoardStatus {
-            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
+            unsaved_attachments: self.outbox.unsaved_attachments(id)
                 + self.checks.doubted_boards().filter(|board| *board == id).count(),
-            unfinished_attachments: self.drafts.boards().filter(|board| *board == id).count(),
+            unfinished_attachments: self.drafts.count_on(id),
             unsaved_versions: self.count_unlisted_versions(id),
             postponed: self.postponed_counts.get(&id).copied().unwrap_or(0),
             refused: self.outbox.refused_edits(id),
@@ -94,13 +94,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Whether that work is saved or refused. Ask again after each turn.
     pub fn has_ended(&self, wait: &mut WorkSoFar) -> bool {
-        let (id, unsaved) = (wait.board, self.work_on(wait.board).unsaved);
+        let id = wait.board;
         let (true, Stage::Edits(last)) = (self.have_uploads_ended(wait), &mut wait.stage) else {
             return false;
         };
         *last = last.or_else(|| self.last_unsaved_edit(id).filter(|_| !self.owes_titles(id)));
         let is_past = |last| self.outbox.unsaved_edits(id).all(|(edits, _)| !edits.contains(last));
-        unsaved == 0 || last.is_some_and(is_past)
+        last.is_some_and(is_past) || self.work_on(id).unsaved == 0
     }
 
     /// The same for all but its edits.
@@ -114,15 +114,20 @@ impl<S: Store, D: Document> Device<S, D> {
             wait.stage =
                 Stage::Streams(self.drafts.topics().filter(|topic| topic.board() == Some(id)).collect());
         }
-        if matches!(&wait.stage, Stage::Streams(all) if !self.drafts.topics().any(|topic| all.contains(&topic)))
-        {
+        if let Stage::Streams(all) = &mut wait.stage {
+            while all.pop_if(|draft| self.drafts.bytes_of(*draft).is_err()).is_some() {}
+        }
+        if matches!(&wait.stage, Stage::Streams(all) if all.is_empty()) {
             let uploads = self.outbox.topics_of(id).filter(|topic| matches!(topic, Topic::Blob(..)));
             let own =
                 uploads.filter(|topic| blob::is_stored(&self.core.context.rows, *topic) || is_draft(*topic));
             wait.stage = Stage::Uploads(own.collect());
         }
-        if let Stage::Uploads(all) = &wait.stage {
-            let is_uploading = all.iter().any(is_unsaved) || self.checks.doubted_boards().any(|it| it == id);
+        if let Stage::Uploads(all) = &mut wait.stage {
+            let unsaved = all.iter().position(is_unsaved);
+            // The next look begins there. One that has ended may begin again, if relays lose it.
+            all.rotate_left(unsaved.unwrap_or(0));
+            let is_uploading = unsaved.is_some() || self.checks.doubted_boards().any(|it| it == id);
             if (!is_uploading || self.is_uninvited(id))
                 && !(self.postponed_counts.contains_key(&id)
                     || self.has_undated_copy(id)
@@ -178,7 +183,8 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn subdocuments_with_work(&self, outer: BoardId) -> BTreeSet<BoardId> {
         let others = self.ledger_boards().filter(|id| id.group == outer.group && *id != outer);
         let may_lie_in = |outers: BTreeSet<BoardKey>| outers.is_empty() || outers.contains(&outer.key);
-        others
+        BTreeSet::from_iter(others)
+            .into_iter()
             .filter(|id| self.work_on(*id).has_work() && self.outers_of(*id).is_some_and(may_lie_in))
             .collect()
     }

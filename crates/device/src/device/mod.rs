@@ -16,6 +16,7 @@ mod lost_attachments;
 pub(crate) mod postponed;
 mod purging;
 mod recovering;
+mod refreshes;
 mod refused;
 mod renewals;
 pub(crate) mod spaces;
@@ -75,6 +76,9 @@ pub struct Device<S, D> {
     drafts: Drafts,
     /// Of the boards that have postponed edits.
     postponed_counts: BTreeMap<BoardId, usize>,
+    attended: Vec<Topic>,
+    /// Open boards that the app has asked to have kept current, and has yet to get a copy of.
+    asked_refreshes: BTreeSet<BoardId>,
     /// A reader of an attachment has asked for other chunks.
     wants_turn: bool,
     checks: lost_attachments::Checks,
@@ -278,6 +282,8 @@ impl<S: Store, D: Document> Device<S, D> {
             downloads: Map::default(),
             drafts,
             postponed_counts,
+            attended: Vec::new(),
+            asked_refreshes: BTreeSet::new(),
             wants_turn: false,
             checks: Default::default(),
             withheld: BTreeMap::new(),

@@ -204,7 +204,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if (self.core.standing_on(id) == Standing::Out || (self.is_offline_viewer(id) && is_blank()))
             && let Some(former) = self.former_copy(id)
             && let Some(board) = self.boards.get_mut(&id)
-            && board.restore(&mut self.core, former)
+            && board.restore(&mut self.core, &self.outbox, former)
         {
             self.core.context.rows.delete(Table::Former.of_board(id));
         }

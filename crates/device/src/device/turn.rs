@@ -54,6 +54,8 @@ impl<S: Store, D: Document> Device<S, D> {
         self.release_overdue(now);
         self.date_copies();
         self.awaited_versions.clear();
+        self.attended.clear();
+        self.attended.shrink_to(8);
         while self.change_session(now) | self.work(now) {}
         self.spaces.lists.flush(&mut self.core.context);
         self.report_lists();
@@ -95,6 +97,11 @@ impl<S: Store, D: Document> Device<S, D> {
             context.events = [Event::Failed(error)].into();
             self.withheld.clear();
         }
+    }
+
+    /// The topics that the last turn has attended to, with repeats. A driver with many waits asks about these first.
+    pub fn attended(&self) -> &[Topic] {
+        &self.attended
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -172,6 +179,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.fill_backstage();
         for topic in self.core.context.agenda.take_due(now) {
             self.attend_to(topic);
+            self.attended.push(topic);
             has_worked = true;
         }
         let context = &mut self.core.context;
@@ -189,7 +197,7 @@ impl<S: Store, D: Document> Device<S, D> {
             // The first board has the group's title.
             self.note_list_change(group);
             let boards = self.touch_group(group);
-            self.outbox.touch_uploads(&mut self.core.context);
+            self.outbox.touch_uploads(&mut self.core.context, group);
             if matches!(event, Joined { .. }) {
                 self.handle_joined(group);
             }
@@ -213,7 +221,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let membership::Event::Outcome { group: Some(group), .. } = event {
             // A founder's edits have waited for its change, which may have ended with no epoch.
             self.touch_group(group);
-            self.outbox.touch_uploads(&mut self.core.context);
+            self.outbox.touch_uploads(&mut self.core.context, group);
         }
         let may_refocus = matches!(event, Joined { .. })
             || matches!(event, Epoch { .. }) && self.core.context.link.has_focus();
@@ -286,8 +294,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.advance_check(topic);
                 self.drafts.feed(&mut self.core, &mut self.outbox, topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
+                let is_unannounced = || self.boards.get(&id).is_some_and(|board| board.rules_out(blob));
                 let download = self.downloads.get_mut(&topic);
-                let progress = download.map(|download| download.advance(&mut self.core, id));
+                let progress =
+                    download.map(|download| download.advance(&mut self.core, id, is_unannounced()));
                 let context = &mut self.core.context;
                 if progress.is_some_and(|progress| progress != Progress::Fetching) {
                     context.agenda.touch(Topic::Board(id));
@@ -349,6 +359,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.erase_purged_titles(id);
         self.note_unwatched_news(id);
         self.advance_backstage(id);
+        self.report_if_asked(id);
     }
 
     /// Must follow anything that taints a board or lets the device write again, before the app can edit:

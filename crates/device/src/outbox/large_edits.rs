@@ -105,7 +105,7 @@ impl Outbox {
         else {
             return u64::MAX;
         };
-        let is_unsaved = |blob| self.uploads.get(&Topic::Blob(board, blob)) == Some(&false);
+        let is_unsaved = |blob| self.uploads.get(Topic::Blob(board, blob)).is_some_and(|it| !it.is_saved);
         let mut entries = queue.entries.iter();
         let found = entries.find(|it| super::quota::carrier_of(&it.cargo).is_some_and(is_unsaved));
         found.map_or(u64::MAX, |entry| entry.rows.start)

@@ -21,9 +21,8 @@ mod set_aside;
 mod shared_window;
 mod timers;
 mod upload_window;
+mod uploads;
 mod versions;
-
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -49,7 +48,7 @@ use self::set_aside::SetAside;
 pub(crate) use self::set_aside::{RefusedEdit, Request};
 use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
-use self::upload_window::UploadWindow;
+use self::uploads::{Share, Uploads};
 pub(crate) use self::versions::Upload;
 use crate::blob_name::{Name, leaf};
 use crate::context::{Context, Core, Errand, Standing};
@@ -73,9 +72,7 @@ pub(crate) struct Outbox {
     awaited: Awaited,
     /// By batch root, to match later receipts.
     proofs: Map<Hash, Vec<SavedProof>>,
-    /// Blobs with unsettled chunks, and whether all of those are saved.
-    uploads: BTreeMap<Topic, bool>,
-    upload_window: UploadWindow,
+    uploads: Uploads,
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
     set_aside: Map<BoardId, SetAside>,
@@ -271,13 +268,11 @@ impl Outbox {
     }
 
     pub fn is_uploading(&self, board: BoardId, blob: BlobId) -> bool {
-        self.uploads.contains_key(&Topic::Blob(board, blob))
+        self.uploads.get(Topic::Blob(board, blob)).is_some()
     }
 
-    pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, board: BoardId) -> usize {
-        let unsaved =
-            self.uploads.iter().filter(|(topic, is_saved)| topic.board() == Some(board) && !**is_saved);
-        unsaved.filter(|(topic, _)| !topic.is_version() && blob::is_stored(&context.rows, **topic)).count()
+    pub fn unsaved_attachments(&self, board: BoardId) -> usize {
+        self.uploads.unsaved(board).attachments
     }
 
     /// Ends the streams of all the group's boards.
@@ -291,8 +286,7 @@ impl Outbox {
     }
 
     pub fn topics_of(&self, board: BoardId) -> impl Iterator<Item = Topic> {
-        let uploads = self.uploads.keys().copied().filter(move |topic| topic.board() == Some(board));
-        uploads.chain([Topic::Board(board)])
+        self.uploads.of(board..=board).chain([Topic::Board(board)])
     }
 
     pub fn has_entries(&self, topic: Topic) -> bool {
@@ -326,7 +320,7 @@ impl Outbox {
 
     /// The relay knows nothing of what was sent before to these shards.
     pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards, is_handover: bool) {
-        self.upload_window = UploadWindow::default();
+        self.uploads.window = Default::default();
         let hears_majority = context.link.reachable().len() >= MAJORITY;
         let groups = self.groups.iter_mut().filter(|(group, _)| shards.contains(&group.shard().0));
         groups.for_each(|(_, shared)| shared.opinion.restart(context.now(), is_handover));
@@ -373,15 +367,21 @@ impl Outbox {
 
     /// Someone may have lost the right to read. What has yet to leave is sealed again, with a key that they lack.
     pub fn reseal_unsent<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
-        let blobs = self.uploads.keys().copied().filter(|topic| topic.board() == Some(board));
+        let blobs = self.uploads.of(board..=board);
         for topic in blobs.chain([Topic::Board(board)]).filter(|topic| context.carrier.withdraw(*topic)) {
             self.queues.get_mut(&topic).map(Queue::rewind);
         }
     }
 
-    /// The group's epoch, or what the relay has said of it, has changed.
-    pub fn touch_uploads<S: Store>(&self, context: &mut Context<S>) {
-        self.uploads.keys().for_each(|topic| context.agenda.touch(*topic));
+    /// The group's epoch has changed, or a change has ended.
+    pub fn touch_uploads<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
+        self.uploads.of(group.boards()).for_each(|topic| context.agenda.touch(topic));
+        self.touch_stalled_uploads(context);
+    }
+
+    /// The relay has named an epoch.
+    pub fn touch_stalled_uploads<S: Store>(&mut self, context: &mut Context<S>) {
+        self.uploads.take_stalled().into_iter().for_each(|topic| context.agenda.touch(topic));
     }
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
@@ -418,7 +418,8 @@ impl Outbox {
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
         self.let_edits_pass_markers(&mut core.context, topic);
-        let (upload_room, barrier) = (self.upload_room(topic), self.barrier(topic));
+        let upload_room = matches!(topic, Topic::Blob(..)).then(|| self.uploads.room_for(topic));
+        let barrier = self.barrier(topic);
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let mut apart = Shared::default();
@@ -509,21 +510,17 @@ impl Outbox {
         queue.push(row, cargo, ticket);
         queue.expect_backlog(context.now() + BACKLOG_AFTER);
         if matches!(topic, Topic::Blob(..)) {
-            self.uploads.insert(topic, false);
+            let share = self.uploads.get(topic).unwrap_or_else(|| Share {
+                is_stored: blob::is_stored(&context.rows, topic),
+                ..Share::default()
+            });
+            self.uploads.set(topic, Some(Share { is_saved: false, ..share }));
         }
         context.agenda.touch(topic);
     }
 
     fn is_light(&self, topic: Topic) -> bool {
         matches!(topic, Topic::Board(board) if self.light.contains(&board))
-    }
-
-    /// What other uploads leave of the window, if the topic is a blob.
-    fn upload_room(&self, topic: Topic) -> Option<usize> {
-        let Topic::Blob(..) = topic else { return None };
-        let others = self.uploads.keys().filter(|other| **other != topic);
-        let taken = others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum();
-        Some(self.upload_window.bytes.saturating_sub(taken))
     }
 
     fn cargo(&self, topic: Topic) -> impl Iterator<Item = &Cargo> {
@@ -545,7 +542,10 @@ impl Outbox {
         }
         if let Topic::Blob(board, blob) = topic {
             let is_saved = queue.first_unsaved().is_none();
-            let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
+            let was_saved = self.uploads.get(topic).is_some_and(|share| share.is_saved);
+            let is_stored = blob::is_stored(&core.context.rows, topic);
+            let share = Share { is_saved, is_stored, in_flight: queue.in_flight };
+            self.uploads.set(topic, (!queue.entries.is_empty()).then_some(share));
             if is_saved
                 && !was_saved
                 && !self.is_refused(board, blob)
@@ -556,18 +556,13 @@ impl Outbox {
             if is_saved {
                 core.context.agenda.touch(Topic::Board(board));
             }
-            if is_saved && !was_saved {
-                self.touch_uploads(&mut core.context);
+            if let Some(next) = self.uploads.pass_turn(topic, queue.has_unsent()) {
+                core.context.agenda.touch(next);
             }
         }
         if queue.entries.is_empty() {
             if !is_open && !self.is_light(topic) {
                 self.queues.remove(&topic);
-                self.uploads.remove(&topic);
-            }
-            // The next upload may meet another network.
-            if self.uploads.is_empty() {
-                self.upload_window = UploadWindow::default();
             }
             if self.awaited.is_empty() {
                 (self.awaited, self.proofs) = Default::default();

@@ -144,7 +144,7 @@ impl Outbox {
             let now = core.context.now();
             core.context.link.note_saved(now - entry.sent_at, now);
             if matches!(topic, Topic::Blob(..)) {
-                self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
+                self.uploads.window.note_saved(entry.record_bytes(), now - entry.sent_at);
             }
             if entry.is_chunk() {
                 entry.store_holders(&mut core.context, topic);

@@ -25,7 +25,7 @@ impl Outbox {
     pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
         if let Topic::Blob(..) = topic {
             // Its part of the window is about to be free.
-            self.touch_uploads(&mut core.context);
+            core.context.agenda.touch(topic);
         }
         self.queues.entry(topic).and_modify(|queue| queue.assume_delivered(|_, _| false));
         if matches!(refusal, Refusal::Quota(_)) && self.handle_over_quota(core, topic) {

@@ -65,8 +65,7 @@ impl Outbox {
     }
 
     pub fn unsaved_versions(&self, board: BoardId) -> usize {
-        let unsaved = self.uploads.iter().filter(|(topic, is_saved)| topic.is_version() && !**is_saved);
-        unsaved.filter(|(topic, _)| topic.board() == Some(board)).count()
+        self.uploads.unsaved(board).versions
     }
 
     pub fn upload(&self, topic: Topic) -> Upload {

@@ -168,6 +168,10 @@ impl Catalogue {
         self.has_restored(blob) || self.hold_on(*blob).is_some()
     }
 
+    pub fn has_attachment(&self, blob: &BlobId) -> bool {
+        self.attachments.contains_key(blob)
+    }
+
     pub fn has_restored(&self, blob: &BlobId) -> bool {
         self.attachments.get(blob).is_some_and(|ticks| ticks.restored > 0 && !ticks.is_removed())
     }

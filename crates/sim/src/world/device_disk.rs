@@ -2,7 +2,7 @@
 //!
 //! Like the npm package's, it fails a read of a board's content that the device has not asked for first.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use rand::RngExt;
 use tessellate_device::{Batch, MemoryStore, Store, StoreError, is_content_key};
@@ -23,11 +23,17 @@ pub struct DeviceDisk {
     /// Prefixes of content.
     wanted: RefCell<Vec<Vec<u8>>>,
     at_hand: RefCell<Vec<Vec<u8>>>,
+    reads: Cell<usize>,
 }
 
 impl DeviceDisk {
     pub fn has_unsynced_writes(&self) -> bool {
         !self.undo.is_empty()
+    }
+
+    /// How many rows have been asked for. Nearly all of a device's work reads some, so tests count it by this.
+    pub fn reads(&self) -> usize {
+        self.reads.get()
     }
 
     /// Returns whether there is something to load.
@@ -66,12 +72,13 @@ impl DeviceDisk {
 impl Store for DeviceDisk {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         assert!(self.can_read(key), "a row was read before it was loaded");
+        self.reads.update(|reads| reads + 1);
         self.current.get(key)
     }
 
     fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
         assert!(self.can_read(prefix), "rows were read before they were loaded");
-        self.current.scan(prefix)
+        self.current.scan(prefix).inspect(|rows| self.reads.update(|reads| reads + rows.len()))
     }
 
     fn is_at_hand(&self, prefix: &[u8]) -> bool {

@@ -65,6 +65,7 @@ mod own_removals;
 mod pending;
 mod postponed;
 mod presence;
+mod proportion;
 mod reading;
 mod rebuilds;
 mod refilling;

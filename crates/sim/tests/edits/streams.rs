@@ -258,3 +258,22 @@ fn neither_swapped_chunks_nor_a_relays_false_positions_change_a_range() {
         world.read_range(ann, board, blob, 30 * CHUNK as u64..u64::MAX).unwrap() == content[30 * CHUNK..]
     );
 }
+
+#[test]
+fn another_boards_attachment_is_not_waited_for_but_one_that_comes_later_is_found() {
+    let (mut world, [ann, bob], board) = pair(71);
+    let other = world.act(ann, |core| core.create_board(board.group, "Other")).unwrap().0;
+    let foreign = world.act(ann, |core| core.add_attachment(other, b"elsewhere")).unwrap();
+    world.run_until("it is saved", |world| is_saved(world, ann, other, foreign));
+    world.isolate(ann);
+    let late = world.act(ann, |core| core.add_attachment(board, b"late")).unwrap();
+    let read = |world: &mut World, blob| world.act(bob, |core| core.attachment(board, blob));
+    for blob in [foreign, late] {
+        let has_failed = |world: &mut World| read(world, blob) == Err(Error::NoSuchAttachment);
+        assert!(world.run_within(Duration::from_secs(5), has_failed), "it still waits");
+    }
+    world.heal();
+    world.set(ann, board, "picture", "late");
+    crate::await_key(&mut world, bob, board, "picture");
+    world.run_until("it is read", |world| read(world, late).unwrap().is_some());
+}

@@ -43,12 +43,12 @@ export function makeAttachmentCalls(
   transfersByTab.set(callerGone, transfers);
 
   /** The answer may never come. */
-  const poll = async <T>(ask: (core: Repeatable) => T | undefined): Promise<T> => {
+  const poll = async <T>(id: AttachmentId, ask: (core: Repeatable) => T | undefined): Promise<T> => {
     const askWhileWanted = (core: Repeatable) => {
       callerGone.throwIfAborted();
       return ask(core);
     };
-    return driver.act(askWhileWanted) ?? driver.until(askWhileWanted);
+    return driver.act(askWhileWanted) ?? driver.until(askWhileWanted, { subject: id.trim().toLowerCase() });
   };
 
   return {
@@ -65,7 +65,7 @@ export function makeAttachmentCalls(
       openBoard(board).store(once((core) => core.finishAttachment(board, draft))),
     /** Waits until more is saved. There is no share once the attachment is refused or removed. */
     savedShare: (board: BoardId, id: AttachmentId, known: number) =>
-      poll((core) => {
+      poll(id, (core) => {
         const share = core.savedShare(board, id);
         return share === undefined || share >= Math.min(1, known + PROGRESS_STEP) ? { share } : undefined;
       }),
@@ -80,7 +80,7 @@ export function makeAttachmentCalls(
     attachment: (board: BoardId, id: AttachmentId) =>
       openBoard(board).whileOpen(async () => {
         await openBoard(board).learnOfRemovals();
-        return poll((core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined);
+        return poll(id, (core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined);
       }),
     readAttachment: (board: BoardId, id: AttachmentId, { reader, start, end, hasBegun }: Reading) =>
       openBoard(board).whileOpen(async () => {
@@ -88,7 +88,7 @@ export function makeAttachmentCalls(
         await openBoard(board).learnOfRemovals(hasBegun);
         // A download keeps ahead of its reader, and must not outrun the disk.
         await driver.disk.syncedOrFull();
-        return poll((core) => {
+        return poll(id, (core) => {
           if (!transfers.has(reader)) throw new DOMException('the stream was cancelled', 'AbortError');
           return core.readAttachment(board, id, reader, start, end);
         });

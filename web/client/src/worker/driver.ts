@@ -6,6 +6,7 @@ import type { Core, CoreEvent, Outcome, Turn, Write } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';
 import { Links } from './links.js';
+import { type Concern, Waits } from './waits.js';
 
 export class Driver {
   private readonly links = new Links(
@@ -16,8 +17,8 @@ export class Driver {
   private readonly turns = new MessageChannel();
   /** Of the changes that ended in the last turn. */
   private readonly outcomes = new Map<number, Outcome>();
-  /** Each runs after every turn until it returns true. */
-  private readonly waits = new Set<() => boolean>();
+  private readonly waits = new Waits(() => this.requestTurn());
+  private isLoading = false;
   private isTurnDue = false;
   isInReach = false;
   connectivityChanges = 0;
@@ -30,6 +31,7 @@ export class Driver {
     readonly disk: Disk,
     private readonly onTurn: (events: CoreEvent[]) => void,
     private readonly onLoaded: () => void,
+    private readonly beforeTurn: () => void,
   ) {
     this.turns.port1.onmessage = () => this.takeTurn();
   }
@@ -46,11 +48,11 @@ export class Driver {
     this.isTurnDue = true;
   }
 
-  /** Asks after every turn until there is an answer. */
-  until<T>(ask: (core: Core) => T | undefined): Promise<T> {
+  /** Asks after the next turn, and then after those that concern it, until there is an answer. */
+  until<T>(ask: (core: Core) => T | undefined, concern: Concern = {}): Promise<T> {
     this.requestTurn();
     return new Promise((resolve, reject) => {
-      this.waits.add(() => {
+      const hasEnded = () => {
         try {
           const answer = ask(this.core);
           if (answer === undefined) return false;
@@ -60,7 +62,8 @@ export class Driver {
           reject(errorOf(failureOf(error)));
         }
         return true;
-      });
+      };
+      this.waits.add({ ...concern, ask: hasEnded });
     });
   }
 
@@ -80,6 +83,7 @@ export class Driver {
     // It may have ended under an earlier host. The device keeps only the latest outcomes, so events are heeded too.
     const { refusal, ...done } = await this.until(
       (core) => this.outcomes.get(change) ?? (core.outcome(change) as Outcome | undefined),
+      { subject: String(change) },
     );
     if (refusal !== undefined) throw errorOf(refusal);
     return done;
@@ -88,6 +92,7 @@ export class Driver {
   private takeTurn(): void {
     this.isTurnDue = false;
     this.core.setClock();
+    this.beforeTurn();
     const { writes, shreds, outputs, events, deadlineMs } = this.core.endTurn() as Turn;
     this.disk.write(writes, shreds);
     for (const output of outputs) {
@@ -99,19 +104,29 @@ export class Driver {
     if (events.some(({ type }) => type === 'connectivity')) {
       this.isInReach = (this.core.connectivity() as Connectivity).state === 'online';
       this.connectivityChanges++;
+      this.waits.sweep();
     }
     this.onTurn(events);
     this.outcomes.clear();
     for (const event of events) if (event.type === 'outcome') this.outcomes.set(event.change, event);
-    // One that another adds is for the next turn, which writes what that one has done.
-    for (const wait of [...this.waits]) if (wait()) this.waits.delete(wait);
+    this.waits.look(
+      () => [...this.core.attended(), ...[...this.outcomes.keys()].map(String)],
+      () => this.loadWanted(),
+    );
     if (this.core.takeTurnRequest()) this.requestTurn();
+  }
+
+  /** Returns whether a load is under way. */
+  private loadWanted(): boolean {
     const wanted = this.core.takeWanted();
     if (wanted.length > 0) void this.disk.read(wanted).then((rows) => this.handleLoaded(rows));
+    return (this.isLoading ||= wanted.length > 0);
   }
 
   private handleLoaded(rows: Write[]): void {
+    this.isLoading = false;
     this.act((core) => core.handleLoaded(rows));
+    this.waits.handleLoaded();
     this.onLoaded();
   }
 

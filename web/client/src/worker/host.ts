@@ -132,6 +132,7 @@ export class Host {
       disk,
       (events) => this.endTurn(events),
       () => this.inbox.advance(),
+      () => this.started.store(),
     );
     this.inbox = new Inbox(this.driver, (id) => !!this.boards.get(id)?.isLoaded);
     this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));
@@ -243,7 +244,7 @@ export class Host {
   private behindDisk(post: Guest['tell']): Guest['tell'] {
     let [last, waiting] = [Promise.resolve(), 0];
     return (message) => {
-      const shows = 'updates' in message && message.type !== 'presence' && message.updates.length > 0;
+      const shows = 'updates' in message && message.updates.length > 0;
       const stored =
         shows &&
         (this.worker.showsOnlyStored
@@ -380,6 +381,7 @@ export class Host {
   /** To look at every board takes long if hundreds are open. Only the active ones are then looked at in each turn. */
   private tellViews(): void {
     const beganMs = performance.now();
+    for (const id of this.pause ? this.core.attended() : []) this.boards.get(id)?.noteActivity();
     for (const board of this.boards.values()) if (!this.pause || board.isActive) board.endTurn();
     if (this.pause) {
       this.pause.hasSkipped = true;

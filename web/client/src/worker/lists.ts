@@ -66,7 +66,9 @@ export class Lists {
   /** Resolves once the boards' work so far is saved. */
   async flush(boards: BoardId[]): Promise<void> {
     const wait = new Wait(boards);
-    await this.driver.until((core) => wait.hasEnded(core) || undefined);
+    const [only, ...more] = boards;
+    const subject = only && more.length === 0 ? this.driver.core.boardId(only) : undefined;
+    await this.driver.until((core) => wait.hasEnded(core) || undefined, { subject, isInOrder: !!subject });
     wait.free();
     if (boards.some((board) => statusOf(this.driver.core, board).refused))
       throw new TessellateError('refused-work', 'some edits were refused');

@@ -1,5 +1,6 @@
 // The thread that runs the device in Node.js.
 
+import { lookup as lookUp } from 'node:dns/promises';
 import { readFile } from 'node:fs/promises';
 import { type MessagePort, parentPort, workerData } from 'node:worker_threads';
 
@@ -10,12 +11,15 @@ import { type FromWorker, type Start, type ToHost, names } from '../protocol.js'
 import { loadCore } from './core.js';
 import { Host, type Surroundings } from './host.js';
 import { LevelDb } from './level-db.js';
+import { sharedLookup } from './names.js';
 import { buffersOf, salvage } from './salvage.js';
+
+const lookup = sharedLookup(lookUp);
 
 /** Node.js 20 has no WebSocket of its own. Later releases use this too, so that there is one kind to test. */
 class Socket extends WebSocket {
   constructor(url: string) {
-    super(url, { perMessageDeflate: false });
+    super(url, { perMessageDeflate: false, lookup });
     // `close` follows, as in a browser. Without a listener the error would be thrown.
     this.on('error', () => undefined);
   }

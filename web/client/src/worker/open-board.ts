@@ -9,6 +9,7 @@ import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 import { isOffline, readBoard } from './reading.js';
+import { ViewPresence } from './view-presence.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
 const FORWARD_BYTES = 128 << 10;
@@ -60,6 +61,7 @@ interface View {
   hasUnsendable?: boolean;
   coversSubdocuments?: boolean;
   presence?: Uint8Array;
+  readonly others: ViewPresence;
   /** Its awareness state is past the limit, and the page has been told. */
   isPresenceRefused?: boolean;
   told?: ViewState;
@@ -133,6 +135,10 @@ export class OpenBoard {
       taken: 0,
       stored: 0,
       toldAtMs: 0,
+      others: new ViewPresence(
+        (states) => send({ type: 'presence', view: id, states }),
+        () => send({ type: 'renew-presence', view: id }),
+      ),
     };
     view.coversSubdocuments = this.placeUnder(outermost);
     this.views.set(id, view);
@@ -149,6 +155,7 @@ export class OpenBoard {
   receive(message: FromView): void {
     const view = this.views.get(message.view);
     if (!view) return;
+    if (message.type === 'presence-taken') return view.others.handleTaken();
     this.isActive = true;
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
@@ -168,8 +175,13 @@ export class OpenBoard {
   removeView(id: string): void {
     const view = this.views.get(id);
     this.takeCopy(view);
+    view?.others.stop();
     this.views.delete(id);
     if (view?.isLive) this.noteSeen();
+  }
+
+  noteActivity(): void {
+    this.isActive = true;
   }
 
   handleEvent(event: BoardEvent): void {
@@ -292,7 +304,7 @@ export class OpenBoard {
     this.reads++;
     try {
       this.driver.act((core) => core.recoverBoard(this.id));
-      await this.driver.until((core) => !core.isRecovering(this.id) || undefined);
+      await this.driver.until((core) => !core.isRecovering(this.id) || undefined, { subject: this.id });
     } finally {
       this.reads--;
     }
@@ -586,6 +598,7 @@ export class OpenBoard {
 
   private sendPresence(from: View, update: Uint8Array): void {
     from.presence = update;
+    from.others.noteOwnState();
     const state = encoding.encode((encoder) => {
       for (const { presence } of this.views.values())
         if (presence) encoding.writeVarUint8Array(encoder, presence);
@@ -595,9 +608,7 @@ export class OpenBoard {
   }
 
   private showPresence(user: UserId, updates: Uint8Array[], except?: View): void {
-    for (const [id, view] of this.views) {
-      if (view !== except && view.isLive) view.send({ type: 'presence', view: id, user, updates });
-    }
+    for (const view of this.liveViews()) if (view !== except) view.others.show(user, updates);
   }
 
   private status(id = this.id): BoardStatus {

@@ -29,8 +29,7 @@ export async function readBoard(driver: Driver, board: BoardId, needsSync: boole
     // The own relay may hold saved edits, although it is cut off.
     return caughtUp || isOffline(driver) || nowMs > askedAtMs + CONFIRMED_WITHIN_MS ? false : undefined;
   };
-  const ticks = setInterval(() => driver.requestTurn(), REACH_WITHIN_MS / 20);
-  return driver.until(outcome).finally(() => clearInterval(ticks));
+  return driver.until(outcome, { subject: board, isTimed: true });
 }
 
 export const isOffline = (driver: Driver): boolean =>

@@ -2,6 +2,7 @@
 
 import type { Core } from './core.js';
 import type { Driver } from './driver.js';
+import type { Concern } from './waits.js';
 
 /** These only read, do the same when repeated, or work on a draft, which ends with its host. */
 export type Repeatable = Pick<
@@ -54,5 +55,5 @@ export interface CallDriver extends Pick<
 > {
   readonly core: Repeatable;
   act<T>(call: (core: Repeatable) => T): T;
-  until<T>(ask: (core: Repeatable) => T | undefined): Promise<T>;
+  until<T>(ask: (core: Repeatable) => T | undefined, concern?: Concern): Promise<T>;
 }

@@ -20,6 +20,7 @@ export class StartedCalls {
   private readonly tabs: Record<string, Record<number, { result?: unknown }> | undefined>;
   /** How many starts have yet to reach the disk. */
   unstored = 0;
+  private hasChanged = false;
 
   constructor(
     private readonly driver: Driver,
@@ -46,25 +47,30 @@ export class StartedCalls {
       void this.driver.durableOrFull().then(() => this.unstored--);
       const result = this.driver.act(start);
       (this.tabs[tab] ??= {})[call] = { result };
-      this.store();
+      this.noteChange();
       return result;
     };
     return Object.assign(once, { hasRun: this.has(tab, call) });
   }
 
   forget(tab: string, call: number): void {
-    const calls = this.tabs[tab];
-    if (!calls || !Reflect.deleteProperty(calls, call)) return;
-    if (Object.keys(calls).length === 0) this.forgetTab(tab);
-    else this.store();
+    if (Reflect.deleteProperty(this.tabs[tab] ?? {}, call)) this.noteChange();
   }
 
   forgetTab(tab: string): void {
-    if (this.tabs[tab] && Reflect.deleteProperty(this.tabs, tab)) this.store();
+    if (this.tabs[tab] && Reflect.deleteProperty(this.tabs, tab)) this.noteChange();
   }
 
-  private store(): void {
-    const text = Object.keys(this.tabs).length > 0 ? JSON.stringify(this.tabs) : undefined;
-    this.driver.act((core) => core.setNote(NOTE, text));
+  /** Call it just before each turn. Thousands of calls may have begun or ended since the last. */
+  store(): void {
+    if (!this.hasChanged) return;
+    this.hasChanged = false;
+    const hasAny = Object.values(this.tabs).some((calls = {}) => Object.keys(calls).length > 0);
+    this.driver.core.setNote(NOTE, hasAny ? JSON.stringify(this.tabs) : undefined);
+  }
+
+  private noteChange(): void {
+    this.hasChanged = true;
+    this.driver.requestTurn();
   }
 }

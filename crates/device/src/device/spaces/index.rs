@@ -7,6 +7,7 @@ use tessellate_wire::limits::MAX_BOARDS;
 use tessellate_wire::{BoardId, BoardKey, GroupId, Hash};
 
 use super::Device;
+use super::spelling::with_check;
 use crate::context::Standing;
 use crate::document::{Title, TitleWriter};
 use crate::membership::{self, check_title};
@@ -58,7 +59,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let mut key = BoardKey(self.core.context.rng.random());
         key.0[0] %= UNLISTED;
-        let id = BoardId { group, key };
+        let id = BoardId { group, key: with_check(key) };
         Ok((id, self.rename_board(id, title)?))
     }
 

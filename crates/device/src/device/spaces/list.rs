@@ -125,6 +125,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         });
         self.core.context.rows.ticket();
+        self.ask_for_refresh(id);
         self.check_again(id);
         self.spaces.relisted.insert(id.group);
     }

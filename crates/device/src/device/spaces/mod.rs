@@ -6,6 +6,7 @@ mod checks;
 mod index;
 mod list;
 mod sharing;
+mod spelling;
 mod trash;
 
 use std::collections::BTreeSet;

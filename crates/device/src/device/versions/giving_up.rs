@@ -18,6 +18,8 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(in crate::device) fn drop_spent(&mut self, id: BoardId, blob: BlobId) {
         self.revive_version(id, blob);
         let topic = Topic::Blob(id, blob);
+        // Whoever waits for it learns of this.
+        self.core.context.agenda.touch(topic);
         let is_upload = self.outbox.is_uploading(id, blob) || self.outbox.is_refused(id, blob);
         let is_scarce = is_upload && blob::is_stored(&self.core.context.rows, topic);
         if (is_scarce || self.downloads.contains_key(&topic)) && self.catalogue(id).keeps(&blob) {

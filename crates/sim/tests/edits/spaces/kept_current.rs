@@ -50,3 +50,36 @@ fn two_relays_keep_every_board_current_and_a_majority_is_asked_later() {
         counts(world).iter().zip(&at_rest).all(|(now, was)| now > was)
     });
 }
+
+#[test]
+fn a_large_board_is_not_copied_for_each_edit() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    let board = create_boards(&mut world, ann, group, 1)[0];
+    world.open(ann, board);
+    world.set(ann, board, "large", &"x".repeat(2_000_000));
+    world.act(bob, |core| core.keep_current(board, true));
+    world.run_until("it is read", |world| refreshes(world, bob, board, "large") > 0);
+    let before = refreshes(&world, bob, board, "large");
+    for letter in 0..100 {
+        world.set(ann, board, &format!("letter {letter}"), "1");
+        world.run_for(ms(200));
+    }
+    world.run_until("it has the last", |world| refreshes(world, bob, board, "letter 99") > 0);
+    let copies = refreshes(&world, bob, board, "large") - before;
+    assert!(copies <= 3, "it made {copies} copies in 20 s");
+    world.run_until("it is closed", |world| world.device(bob).unshown_documents().all(|(id, _)| id != board));
+}
+
+#[test]
+fn an_open_board_is_copied_at_once_too() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    let board = create_boards(&mut world, ann, group, 1)[0];
+    world.open(bob, board);
+    for asked in 1..=2 {
+        world.act(bob, |core| core.keep_current(board, true));
+        world.run_for(ms(3_000));
+        assert_eq!(refreshes(&world, bob, board, "first"), asked);
+    }
+}

@@ -215,3 +215,22 @@ fn a_synced_list_has_a_saved_board_without_a_title_although_the_own_relay_gets_i
     world.start(bob);
     assert!(world.synced_list(bob, group).iter().any(|info| info.id == board), "the board is missing");
 }
+
+#[test]
+fn a_mistyped_id_makes_no_board_even_offline() {
+    let mut world = World::new(71);
+    let ([ann, bob], group) = team(&mut world);
+    let mut mistyped = create(&mut world, ann, group, "Plans");
+    mistyped.key.0[15] ^= 1;
+    world.isolate(bob);
+    let refusal = Err(tessellate_device::Error::MistypedBoard);
+    world.act(bob, |core| {
+        assert_eq!(core.open_board(mistyped, tessellate_device::YrsDocument::from_random(1)), refusal);
+        assert_eq!(core.apply_edit(mistyped, vec![0, 0]).map(drop), refusal);
+        assert_eq!(core.rename_board(mistyped, "Plans").map(drop), refusal);
+        assert_eq!(core.add_attachment(mistyped, b"a file").map(drop), refusal);
+    });
+    world.heal();
+    world.settle();
+    assert_eq!(world.synced_list(bob, group).len(), 2);
+}
