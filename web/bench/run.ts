@@ -9,6 +9,8 @@ import { measureJoin } from './join.js';
 import { measureLargeFile } from './large-file.js';
 import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
+import { measureProportion } from './proportion.js';
+import { measureRival } from './rival.js';
 import { measureRosters } from './rosters.js';
 import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
@@ -30,6 +32,8 @@ const SECTIONS = {
   file: measureLargeFile,
   versions: measureVersions,
   rosters: measureRosters,
+  rival: measureRival,
+  proportion: measureProportion,
 };
 
 const chosen = process.argv.slice(2);

@@ -14,7 +14,8 @@ fn main() -> anyhow::Result<()> {
         // Only so does the glue check its arguments. A number in place of a string would trap the core.
         .debug(true)
         .omit_default_module_path(false)
-        .remove_name_section(true)
+        // A profile needs them.
+        .remove_name_section(std::env::var_os("TESSELLATE_KEEP_NAMES").is_none())
         .remove_producers_section(true)
         .generate(folder)
 }

@@ -40,7 +40,8 @@ export class SaveWaits {
   }
 
   review({ state, borrows, end }: Saving): void {
-    if (state === 'refused') return this.endAll(new TessellateError('refused-work', 'some edits were refused'));
+    if (state === 'refused')
+      return this.endAll(new TessellateError('refused-work', 'some edits were refused'));
     for (const wait of this.saved.splice(0)) if (this.all.delete(wait)) wait.resolve();
     if (state === 'saved' || end) return this.endAll(state === 'saved' ? undefined : end);
     if (borrows || !this.unasked[0]?.isStored()) return;

@@ -62,7 +62,9 @@ export class Tab {
   private readonly everyone: BroadcastChannel;
   private readonly views = new Map<string, View>();
   private readonly viewsByBoard = new Map<BoardId, Set<View>>();
-  private readonly storing = new Storing((board) => this.viewsByBoard.get(board)?.forEach((view) => view.refresh()));
+  private readonly storing = new Storing((board) =>
+    this.viewsByBoard.get(board)?.forEach((view) => view.refresh()),
+  );
   private readonly calls = new Map<number, Call>();
   /** Attachments that the tab is reading. */
   private readonly reading = new Map<Promise<unknown>, { board: BoardId; mayStall: boolean }>();

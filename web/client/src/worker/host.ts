@@ -132,7 +132,10 @@ export class Host {
       disk,
       (events) => this.endTurn(events),
       () => this.inbox.advance(),
-      () => this.started.store(),
+      () => {
+        this.inbox.beginTurn();
+        this.started.store();
+      },
     );
     this.inbox = new Inbox(this.driver, (id) => !!this.boards.get(id)?.isLoaded);
     this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));

@@ -6,14 +6,19 @@ import type { BoardId, ListedBoard, SpaceId } from '../types.js';
 import { type BoardStatus, type Core, Wait } from './core.js';
 import type { Driver } from './driver.js';
 
-/** A list that keeps changing is sent again after this long, or after so many times as long as it took to make. */
+/**
+ * A list that keeps changing is sent again after this long, or after so many times as long as it took to make. That
+ * factor doubles while the changes go on, as when thousands of boards are read.
+ */
 const PAUSE_MS = 50;
 export const PAUSE_PER_WORK = 5;
+const LONGEST_PAUSE_MS = 1000;
 
 export class Lists {
   private readonly followed = new Set<SpaceId>();
   private readonly changed = new Set<SpaceId>();
   private pausedUntilMs = 0;
+  private factor = PAUSE_PER_WORK;
 
   constructor(
     private readonly driver: Driver,
@@ -23,8 +28,11 @@ export class Lists {
   ) {}
 
   handleChange(space: SpaceId): void {
-    if (this.changed.size === 0)
-      setTimeout(() => this.tellChanged(), Math.max(0, this.pausedUntilMs - performance.now()));
+    if (this.changed.size === 0) {
+      const waitMs = Math.max(0, this.pausedUntilMs - performance.now());
+      this.factor = waitMs > 0 ? Math.min(2 * this.factor, 8 * PAUSE_PER_WORK) : PAUSE_PER_WORK;
+      setTimeout(() => this.tellChanged(), waitMs);
+    }
     this.changed.add(space);
   }
 
@@ -80,7 +88,8 @@ export class Lists {
     for (const space of spaces) if (this.followed.has(space)) this.tell(space);
     this.tellGroups();
     const nowMs = performance.now();
-    this.pausedUntilMs = nowMs + Math.max(PAUSE_MS, PAUSE_PER_WORK * (nowMs - beganMs));
+    const grownMs = Math.min(LONGEST_PAUSE_MS, this.factor * (nowMs - beganMs));
+    this.pausedUntilMs = nowMs + Math.max(PAUSE_MS, PAUSE_PER_WORK * (nowMs - beganMs), grownMs);
   }
 }
 

@@ -22,7 +22,10 @@ export class ViewPresence {
   show(user: UserId, updates: Uint8Array[]): void {
     for (const update of updates) {
       const id = update.subarray(1, MOST_ID_BYTES);
-      this.unsent.set(`${user} ${id.subarray(0, id.findIndex((byte) => byte < 0x80) + 1).join()}`, [user, update]);
+      this.unsent.set(`${user} ${id.subarray(0, id.findIndex((byte) => byte < 0x80) + 1).join()}`, [
+        user,
+        update,
+      ]);
     }
     if (!this.isPageBusy) this.handleTaken();
   }
