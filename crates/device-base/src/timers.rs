@@ -70,3 +70,7 @@ pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 /// For each megabyte of a board that is kept current: the app gets another copy, or the board is closed if it has had no
 /// edit meanwhile. Loading and copying it then take a few percent of the device's time.
 pub const REFRESHED_EVERY_MB: Duration = Duration::from_secs(5);
+/// Reading a closed board takes this much longer than it can: fewer are read at once.
+pub const READING_TOLERATED: Duration = Duration::from_millis(20);
+/// None has been read for this long: the next readings begin with the usual few places.
+pub const READING_PLACES_KEPT: Duration = Duration::from_secs(5);

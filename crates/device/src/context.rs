@@ -65,6 +65,8 @@ pub struct Context<S> {
     pub(crate) stream: StreamId,
     pub(crate) refusals: crate::refusals::StandingRefusals,
     pub(crate) backstage: Map<BoardId, Backstage>,
+    /// For the board that is being opened.
+    pub(crate) preloaded: Option<Box<crate::Preloading>>,
 }
 
 /// A board that the device has opened by itself. The app sees nothing of it.
@@ -72,6 +74,7 @@ pub struct Context<S> {
 pub(crate) struct Backstage {
     /// A relay's wish for a snapshot, until the work begins, with the signed notice if it is to be checked.
     pub wish: Option<Option<Bytes>>,
+    pub opened_at: Time,
     pub until: Time,
     /// When it last had a snapshot to take or check.
     pub busy_at: Time,

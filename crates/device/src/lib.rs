@@ -30,6 +30,7 @@ mod upgrade;
 
 pub use attachment_cache::keys_of_unfinished_downloads;
 pub use blob::MAX_BLOB_BYTES;
+pub use board::Preloading;
 pub use config::Config;
 pub use context::Context;
 pub use device::Device;

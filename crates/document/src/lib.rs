@@ -45,7 +45,7 @@ pub use contest::{Contest, KeyOutcome, MapKey, Outranking, ValueId};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;
-pub use titles::{Title, TitleWriter};
+pub use titles::{Making, Title, TitleWriter};
 
 /// The board's map of the ids of postponed edits that have been made, or replaced by an edit that has.
 pub const POSTPONED_MARKS: &str = "tessellate/postponed";

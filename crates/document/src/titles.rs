@@ -3,11 +3,12 @@
 //! Each text has a key of its own, and holds the board's key, a date and the title. So no entry builds on another's,
 //! and a renaming only has to delete the entries that it has seen. Of those that remain, the latest counts.
 //!
-//! A second map has entries of the same form, with no title, for the boards in the trash.
+//! A second map has entries of the same form, with no title, for the boards in the trash. A third has bytes for each
+//! board since release 0.8: its key, when it was made, and by whom.
 
 use std::collections::BTreeMap;
 
-use tessellate_wire::BoardKey;
+use tessellate_wire::{BoardKey, UserId, decode, encode};
 
 use super::block::{Anchor, Block, Content, Parent, kind};
 use super::ids::{Id, Ids};
@@ -18,8 +19,10 @@ use super::writer::Writer;
 
 const TITLES: &str = "titles";
 const TRASH: &str = "trash";
+const MADE: &str = "made";
 /// The tag of a value that is a string.
 const TEXT: u8 = 119;
+const BYTES: u8 = 116;
 
 #[derive(Debug, Default, Clone, PartialEq)]
 pub struct Title {
@@ -30,6 +33,17 @@ pub struct Title {
     /// The board's entries, the losers included.
     entries: Vec<Id>,
     trash_entries: Vec<Id>,
+    /// Of several claims, the least.
+    pub making: Option<Making>,
+    making_entries: Vec<Id>,
+}
+
+/// By the word of an editor. They sort in the order in which the boards were made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Making {
+    pub unix_s: u64,
+    entry: Id,
+    pub user: UserId,
 }
 
 impl Title {
@@ -45,7 +59,11 @@ impl Title {
 
     /// The update that takes all of these out of the index.
     pub fn erasing(titles: impl Iterator<Item = Title>) -> Option<Vec<u8>> {
-        deleting(titles.flat_map(|title| [title.entries, title.trash_entries].concat()).collect())
+        deleting(
+            titles
+                .flat_map(|title| [title.entries, title.trash_entries, title.making_entries].concat())
+                .collect(),
+        )
     }
 }
 
@@ -54,6 +72,11 @@ impl BoardState {
     pub fn titles(&self) -> BTreeMap<BoardKey, Title> {
         let ((union, _), mut titles) = (self.gather(&[]), BTreeMap::<BoardKey, Title>::new());
         for block in union.blocks.iter().filter(|block| !union.deleted.overlaps(block.ids.first().into())) {
+            if let Some((key, making)) = parse_making(block) {
+                let title = titles.entry(key).or_default();
+                title.making_entries.push(making.entry);
+                title.making = title.making.into_iter().chain([making]).min();
+            }
             let Some((map, key, given_unix_s, text)) = parse_entry(block) else { continue };
             let title = titles.entry(key).or_default();
             if map == TRASH {
@@ -86,7 +109,7 @@ impl TitleWriter {
     ) -> Vec<u8> {
         (title.text, title.given_unix_s) = (text.into(), unix_s);
         let id = self.next_id(index, new_client);
-        replacing(TITLES, &mut title.entries, id, &format!("{key} {unix_s} {text}"))
+        replacing(TITLES, &mut title.entries, id, TEXT, format!("{key} {unix_s} {text}").as_bytes())
     }
 
     /// The same for putting the board in the trash.
@@ -99,7 +122,24 @@ impl TitleWriter {
     ) -> Vec<u8> {
         let unix_s = *title.trashed_unix_s.get_or_insert(unix_s);
         let id = self.next_id(index, new_client);
-        replacing(TRASH, &mut title.trash_entries, id, &format!("{key} {unix_s} "))
+        replacing(TRASH, &mut title.trash_entries, id, TEXT, format!("{key} {unix_s} ").as_bytes())
+    }
+
+    /// The same for a new board's first title, with its maker.
+    pub fn make(
+        &mut self,
+        index: &BoardState,
+        new_client: u32,
+        (key, title): (BoardKey, &mut Title),
+        text: &str,
+        (unix_s, user): (u64, UserId),
+    ) -> Vec<u8> {
+        let titling = self.write(index, new_client, (key, title), text, unix_s);
+        let entry = self.0.expect("it has just written");
+        (self.0, title.making) =
+            (Some(Id { clock: entry.clock + 1, ..entry }), Some(Making { unix_s, entry, user }));
+        let making = replacing(MADE, &mut title.making_entries, entry, BYTES, &encode(&(key, unix_s, user)));
+        super::merge_updates([&titling[..], &making]).expect("they were written here")
     }
 
     fn next_id(&mut self, index: &BoardState, new_client: u32) -> Id {
@@ -112,9 +152,10 @@ impl TitleWriter {
 }
 
 /// The update that puts one entry in the place of `entries`.
-fn replacing(map: &str, entries: &mut Vec<Id>, id: Id, text: &str) -> Vec<u8> {
-    let (name, mut value) = (format!("{:x}.{:x}", id.client, id.clock), Writer(vec![TEXT]));
-    value.text(text);
+fn replacing(map: &str, entries: &mut Vec<Id>, id: Id, tag: u8, content: &[u8]) -> Vec<u8> {
+    let (name, mut value) = (format!("{:x}.{:x}", id.client, id.clock), Writer(vec![tag]));
+    value.count(content.len());
+    value.0.extend(content);
     let block = Block {
         ids: id.into(),
         anchor: Anchor::Inside { parent: Parent::Root(map), key: Some(&name) },
@@ -127,6 +168,18 @@ fn replacing(map: &str, entries: &mut Vec<Id>, id: Id, text: &str) -> Vec<u8> {
 fn deleting(entries: Vec<Id>) -> Option<Vec<u8>> {
     let deleted = || entries.iter().copied().map(Ids::from).collect();
     (!entries.is_empty()).then(|| Union { deleted: deleted(), ..Union::default() }.encode())
+}
+
+fn parse_making(block: &Block) -> Option<(BoardKey, Making)> {
+    let (
+        Anchor::Inside { parent: Parent::Root(MADE), key: Some(_) },
+        Content::List { kind: kind::VALUES, bytes: [BYTES, _length, content @ ..] },
+    ) = (block.anchor, block.content)
+    else {
+        return None;
+    };
+    let (key, unix_s, user) = decode(content).ok()?;
+    Some((key, Making { unix_s, entry: block.ids.first(), user }))
 }
 
 /// Begins with the map that it is in.

@@ -10,12 +10,16 @@ use tessellate_wire::{GroupId, Time};
 use super::timers::PLACE_KEPT;
 
 const GROUPS_AT_ONCE: usize = 256;
+/// A keystroke waits for the turn.
+const COMMITS_PER_TURN: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Pacing {
     /// With when each loses its place.
     started: BTreeMap<GroupId, Time>,
     waiting: BTreeSet<GroupId>,
+    /// The time of the last turn in which commits were built, and how many.
+    built: (Time, u32),
 }
 
 impl Pacing {
@@ -28,6 +32,14 @@ impl Pacing {
             self.waiting.insert(group);
             false
         }
+    }
+
+    pub fn may_build(&self, now: Time) -> bool {
+        self.built < (now, COMMITS_PER_TURN)
+    }
+
+    pub fn note_built(&mut self, now: Time) {
+        self.built = (now, if self.built.0 == now { self.built.1 + 1 } else { 1 });
     }
 
     pub fn finish(&mut self, group: GroupId) {

@@ -1,6 +1,6 @@
 //! A group's boards: making, listing and opening them, and waiting for their unsaved work.
 
-use tessellate_device::WorkSoFar;
+use tessellate_device::{Preloading, WorkSoFar};
 
 use crate::shared::Core;
 use crate::view::View;
@@ -10,7 +10,15 @@ impl Client {
     /// Loads what the device has of the board, and follows it live until the last handle is dropped.
     pub fn open_board(&self, id: BoardId) -> Result<Board> {
         let view = || View::of(crate::board::empty_document(), std::sync::Arc::downgrade(&self.shared.0));
-        Board::open(self.group(id.group), id.key, |device| Ok(device.open_board(id, view())?))
+        let mut preloading = self.shared.read(|state| {
+            Ok((!state.open_boards.contains_key(&id)).then(|| state.device.begin_preloading(id)))
+        })?;
+        // Outside the lock, so that other boards go on.
+        preloading.iter_mut().for_each(Preloading::finish);
+        Board::open(self.group(id.group), id.key, |device| match preloading {
+            Some(preloaded) => Ok(device.open_preloaded_board(id, view(), preloaded)?),
+            None => Ok(device.open_board(id, view())?),
+        })
     }
 
     /// Each group's first board. From now on, [`Event::Listed`](crate::Event::Listed) says when an entry changes.

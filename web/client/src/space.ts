@@ -59,10 +59,12 @@ export class Space extends Group {
     const titles: string[] = [];
     const make = async () => {
       this.batch = undefined;
+      const before = this.boards;
       const results = await this.client.tab.call('createBoards', this.group, titles);
       // The device sends a long list only now and then.
-      const listed = new Set(this.boards.map(({ id }) => id));
-      const entry = { updatedAt: Date.now(), unread: false, keptCurrent: false };
+      const listed = new Set(this.boards === before ? [] : this.boards.map(({ id }) => id));
+      const [createdAt, createdBy] = [Date.now(), this.client.user];
+      const entry = { updatedAt: createdAt, unread: false, keptCurrent: false, createdAt, createdBy };
       const fresh = results.flatMap((id, index) =>
         typeof id === 'string' && !listed.has(id) ? [{ id, title: titles[index] ?? '', ...entry }] : [],
       );

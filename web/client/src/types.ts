@@ -124,6 +124,9 @@ export interface ListedBoard extends BoardSummary {
   keptCurrent: boolean;
   /** When it was put in the trash, while it is there. In milliseconds, as for `Date`. */
   trashedAt?: number;
+  /** When it was made and by whom, by the word of an editor. A first board has neither, and nor has one from before 0.8. */
+  createdAt?: number;
+  createdBy?: UserId;
 }
 
 /** A group, and its first board. */

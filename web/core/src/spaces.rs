@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tessellate_device::{BoardInfo, Code};
-use tessellate_wire::BoardId;
+use tessellate_wire::{BoardId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::boards::parse_board;
@@ -19,6 +19,10 @@ struct ListedBoard {
     kept_current: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     trashed_at: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    created_at: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    created_by: Option<UserId>,
 }
 
 #[wasm_bindgen]
@@ -108,6 +112,8 @@ impl From<BoardInfo> for ListedBoard {
             unread: info.is_unread,
             kept_current: info.is_kept_current,
             trashed_at: info.trashed_unix_s.map(ms),
+            created_at: info.created_unix_s.map(ms),
+            created_by: info.created_by,
         }
     }
 }

@@ -121,7 +121,7 @@ impl<D: Document> Content<D> {
             let resumes = stored.2.assemblies.has_unfinished();
             (Kept::load(core, board, &mut stored.1, resumes), stored)
         });
-        let Some((kept, (journal, cursor, replica, updates))) =
+        let Some((kept, (journal, cursor, replica, mut updates))) =
             stored.filter(|_| core.context.rows.left_out() == left_out)
         else {
             tracing::warn!(?board, "the stored board is damaged, and will be fetched again");
@@ -168,6 +168,8 @@ impl<D: Document> Content<D> {
             unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
+        let preloaded = core.context.preloaded.take().filter(|_| content.interim.is_none());
+        content.state = preloaded.and_then(|it| it.take_from(board, &mut updates)).unwrap_or_default();
         match content.add_to_states(core, updates) {
             Some(added) => content.has_broken_document = !content.document.show(added),
             None if content.interim.is_some() => content.show_afresh(core),

@@ -102,7 +102,7 @@ impl<S: Store, D: Document> Device<S, D> {
             Some(id) if context.is_sharing_in_a_hurry(*id) => {
                 hurried_places(*id).saturating_sub(context.backstage.len())
             }
-            Some(_) => self.free_places(),
+            Some(id) => self.free_places(*id),
             None => 0,
         };
         for id in std::iter::from_fn(|| self.awaiting_backstage.pop_first()).take(free) {
@@ -110,8 +110,10 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    fn free_places(&self) -> usize {
-        AT_ONCE.saturating_sub(self.taken_places())
+    fn free_places(&self, id: BoardId) -> usize {
+        let is_only_read = self.needs_reading(id) && !self.snapshot_wishes.contains_key(&id);
+        let extra = if is_only_read { self.reading_places.extra(self.core.context.now()) } else { 0 };
+        (AT_ONCE + extra).saturating_sub(self.taken_places())
     }
 
     /// An index stays open while the app shows its list, so it takes none.
@@ -130,7 +132,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (context, taken) = (&self.core.context, self.core.context.backstage.len());
         let is_hurried = context.is_sharing_in_a_hurry(id) && taken < hurried_places(id)
             || context.embargoes.is_wanted(id) && taken < 2 * HURRIED_AT_ONCE;
-        if !self.is_followed_index(id) && self.free_places() == 0 && !is_hurried {
+        if !self.is_followed_index(id) && self.free_places(id) == 0 && !is_hurried {
             if self.awaiting_backstage.is_empty() {
                 // Those that only linger make way.
                 let context = &mut self.core.context;
@@ -141,7 +143,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let (context, wish) = (&mut self.core.context, self.snapshot_wishes.remove(&id));
         let until = context.now() + LONGEST_BACKSTAGE;
-        context.backstage.insert(id, Backstage { wish, until, ..Backstage::default() });
+        context
+            .backstage
+            .insert(id, Backstage { wish, opened_at: context.now(), until, ..Backstage::default() });
         self.load_backstage(id);
         true
     }
@@ -192,6 +196,10 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let Some(backstage) = context.backstage.get_mut(&id) else { return };
         backstage.is_read |= is_read;
+        if is_read {
+            let (bytes, now) = (board.state().map_or(0, |state| state.bytes()), context.clock.now);
+            self.reading_places.note_read(bytes, now - backstage.opened_at, now);
+        }
         let is_busy = backstage.wish.is_some() || is_renewing || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;

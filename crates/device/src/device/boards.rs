@@ -12,7 +12,7 @@ use crate::membership::Status;
 use crate::outbox::RefusedEdit;
 use crate::reading::news::News;
 use crate::rows::Table;
-use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Error, Store};
+use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Error, Preloading, Store};
 
 /// A larger audience is better spread over all of a relay's gateways.
 const SMALL_GROUP_DEVICES: usize = 512;
@@ -52,6 +52,24 @@ impl<S: Store, D: Document> Device<S, D> {
         self.follow_live(id, board);
         self.rebuild_if_tainted(id);
         Ok(())
+    }
+
+    /// For a board that is [prepared](Device::prepare_board). The driver finishes it away from the device.
+    pub fn begin_preloading(&self, id: BoardId) -> Preloading {
+        Preloading::of(&self.core.context.rows, id)
+    }
+
+    /// Like [`Device::open_board`], which then has only what was stored meanwhile left to load.
+    pub fn open_preloaded_board(
+        &mut self,
+        id: BoardId,
+        document: D,
+        preloaded: Preloading,
+    ) -> Result<(), Error> {
+        self.core.context.preloaded = Some(Box::new(preloaded));
+        let opened = self.open_board(id, document);
+        self.core.context.preloaded = None;
+        opened
     }
 
     /// Makes the board light: the same on the wire, but nothing that arrives is checked, decrypted,

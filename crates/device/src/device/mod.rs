@@ -15,6 +15,7 @@ mod lost_attachments;
 #[cfg(feature = "yrs")]
 pub(crate) mod postponed;
 mod purging;
+mod reading_places;
 mod recovering;
 mod refreshes;
 mod refused;
@@ -64,6 +65,7 @@ pub struct Device<S, D> {
     /// How many edits of other devices each held when the app last looked. `None` if it was opened with news.
     unwatched: Map<BoardId, Option<u64>>,
     awaiting_backstage: BTreeSet<BoardId>,
+    reading_places: reading_places::ReadingPlaces,
     /// Relays' wishes for snapshots of those boards.
     snapshot_wishes: Map<BoardId, Option<Bytes>>,
     closed_boards: ClosedBoards,
@@ -226,6 +228,7 @@ impl<S: Store, D: Document> Device<S, D> {
             shared_spaces: Default::default(),
             embargoes: Default::default(),
             purged: Default::default(),
+            preloaded: None,
             differing_folds: 0,
             wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),
@@ -273,6 +276,7 @@ impl<S: Store, D: Document> Device<S, D> {
             boards: Map::default(),
             unwatched: Map::default(),
             awaiting_backstage: BTreeSet::new(),
+            reading_places: Default::default(),
             snapshot_wishes: Map::default(),
             closed_boards: ClosedBoards::default(),
             news: News::default(),

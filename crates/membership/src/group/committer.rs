@@ -432,7 +432,16 @@ impl Group {
         let checkpoint =
             gathered.or(is_checkpoint_due(roster, roster.epoch() + 1, context.settings).then_some(&[]));
         let style = reset.map(Style::Reset).or(checkpoint.map(Style::Checkpoint)).unwrap_or(Style::Plain);
-        self.replica.as_mut()?.commit(context, style)
+        let (replica, now) = (self.replica.as_mut()?, context.host.clock().now);
+        if replica.committer.has_work() && !context.pacing.may_build(now) {
+            return Some(Time(now.0 + 1));
+        }
+        let offered = |replica: &Replica| replica.committer.offered.as_ref().map(|(_, value)| value.hash());
+        let (earlier, again_at) = (offered(replica), replica.commit(context, style));
+        if offered(replica).is_some_and(|value| Some(value) != earlier) {
+            context.pacing.note_built(now);
+        }
+        again_at
     }
 }
 

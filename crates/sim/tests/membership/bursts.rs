@@ -240,9 +240,8 @@ fn in_a_crowd_the_devices_that_wait_for_an_epoch_get_it_first() {
     assert!(authors.iter().all(|author| first.contains(&(*author).into())), "{first:?}");
 }
 
-/// An open bug. In the npm package a keystroke waits for the whole turn.
+/// A keystroke waits for the whole turn.
 #[test]
-#[should_panic(expected = "commits in one turn")]
 fn a_device_builds_only_a_few_commits_in_one_turn() {
     let mut world = World::new(0);
     let [ann, bob] = world.add_users();

@@ -110,7 +110,7 @@ impl<S: Store, D: Document> Device<S, D> {
         {
             return;
         }
-        while self.spaces.checks.running.len() < AT_ONCE
+        while self.spaces.checks.running.len() < AT_ONCE + self.reading_places.extra(self.core.context.now())
             && let Some(id) = self.spaces.checks.queued.pop_first()
         {
             if let Some(check) = self.may_check(id).then(|| self.choose_check(id)).flatten() {

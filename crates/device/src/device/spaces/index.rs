@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tessellate_wire::limits::MAX_BOARDS;
-use tessellate_wire::{BoardId, BoardKey, GroupId, Hash};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Hash, UserId};
 
 use super::Device;
 use super::spelling::with_check;
@@ -60,11 +60,15 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut key = BoardKey(self.core.context.rng.random());
         key.0[0] %= UNLISTED;
         let id = BoardId { group, key: with_check(key) };
-        Ok((id, self.rename_board(id, title)?))
+        Ok((id, self.give_title(id, title, Some(self.user()))?))
     }
 
     /// The first board has the group's title, which takes a change.
     pub fn rename_board(&mut self, id: BoardId, title: &str) -> Result<EditId, Error> {
+        self.give_title(id, title, None)
+    }
+
+    fn give_title(&mut self, id: BoardId, title: &str, maker: Option<UserId>) -> Result<EditId, Error> {
         self.check_writable(id)?;
         check_title(title)?;
         if !is_listable(id.key) {
@@ -73,7 +77,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         let (client, today) = (context.rng.random(), context.calendar.best_guess());
         let edit = self.edit_index(id, |writer, index, held| {
-            Some(writer.write(index, client, (id.key, held), title, today))
+            Some(match maker {
+                Some(user) => writer.make(index, client, (id.key, held), title, (today, user)),
+                None => writer.write(index, client, (id.key, held), title, today),
+            })
         })?;
         Ok(edit.expect("a title takes an edit"))
     }
@@ -117,6 +124,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let (mut titles, mut updates) = (state.titles(), Vec::new());
         for (key, refused) in self.refused_titles(id.group) {
             let (title, client) = (titles.entry(key).or_default(), self.core.context.rng.random());
+            if let Some(making) = refused.making.filter(|_| title.making.is_none() && !title.is_given()) {
+                let (making, client) = ((making.unix_s, making.user), self.core.context.rng.random());
+                updates.push(TitleWriter::default().make(state, client, (key, title), &refused.text, making));
+            }
             if refused.is_given() && title.given_unix_s <= refused.given_unix_s {
                 updates.push(TitleWriter::default().write(
                     state,

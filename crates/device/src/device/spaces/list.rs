@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId, UserId};
 
 use super::Device;
 use super::index::is_listable;
 use crate::board::Board;
+use crate::document::Making;
 use crate::reading::listed::Listed;
 use crate::reading::news::{boards_with_news, has_news, is_untouched, touched_boards};
 use crate::timers::DATED_WITHIN;
@@ -24,10 +25,13 @@ pub struct BoardInfo {
     pub is_kept_current: bool,
     /// When it was put in the trash, by the word of whoever did that. `None` unless it is there.
     pub trashed_unix_s: Option<u64>,
+    /// When it was made and by whom, by the word of an editor. `None` for a first board, and for one from before 0.8.
+    pub created_unix_s: Option<u64>,
+    pub created_by: Option<UserId>,
 }
 
 impl<S: Store, D: Document> Device<S, D> {
-    /// The group's boards as far as the device knows, from the first on in the order of their ids. It
+    /// The group's boards as far as the device knows, in the order in which they were made. It
     /// [follows the list](Device::follow_list) from now on, and [`Event::Listed`] says when that changes.
     pub fn boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
         self.all_boards(group).into_iter().filter(|info| info.trashed_unix_s.is_none()).collect()
@@ -39,11 +43,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(first) = self.first_board(group) else { return Vec::new() };
         let today = self.core.context.calendar.best_guess();
         let titles = self.titles(group).into_iter().flatten();
-        let mut titles: BTreeMap<BoardId, (String, u64, Option<u64>)> = titles
+        let mut titles: BTreeMap<BoardId, (String, u64, Option<u64>, Option<Making>)> = titles
             .map(|(key, it)| {
                 (
                     BoardId { group, key: *key },
-                    (it.text.clone(), it.given_unix_s.min(today), it.trashed_unix_s),
+                    (it.text.clone(), it.given_unix_s.min(today), it.trashed_unix_s, it.making),
                 )
             })
             .collect();
@@ -59,17 +63,25 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             if touched.contains(&id) || listed[&id].is_proven {
                 let refused = refused.remove(&id.key).unwrap_or_default();
-                titles.entry(id).or_insert((refused.text, refused.given_unix_s.min(today), None));
+                titles.entry(id).or_insert((
+                    refused.text,
+                    refused.given_unix_s.min(today),
+                    None,
+                    refused.making,
+                ));
             } else if !titles.contains_key(&id) && self.is_index_synced(group) {
                 self.seek_proof(id);
             }
         }
-        let further = titles.into_iter().map(|(id, (title, titled_unix_s, trashed_unix_s))| {
+        let mut titles = Vec::from_iter(titles);
+        titles.sort_unstable_by_key(|(id, (.., making))| (*making, *id));
+        let further = titles.into_iter().map(|(id, (title, titled_unix_s, trashed_unix_s, making))| {
             let listed = listed.get(&id).copied().unwrap_or_default();
             let mut info = self.describe(id, title, listed, with_news.contains(&id), !touched.contains(&id));
             if info.updated_unix_s == 0 {
                 info.updated_unix_s = titled_unix_s;
             }
+            (info.created_unix_s, info.created_by) = making.map(|it| (it.unix_s.min(today), it.user)).unzip();
             BoardInfo { trashed_unix_s: trashed_unix_s.map(|unix_s| unix_s.min(today)), ..info }
         });
         [first].into_iter().chain(further).collect()
@@ -197,6 +209,8 @@ impl<S: Store, D: Document> Device<S, D> {
             is_unread: is_unread && self.shown_board(id).is_none(),
             is_kept_current: listed.is_kept_current,
             trashed_unix_s: None,
+            created_unix_s: None,
+            created_by: None,
         }
     }
 }

@@ -83,3 +83,20 @@ fn an_open_board_is_copied_at_once_too() {
         assert_eq!(refreshes(&world, bob, board, "first"), asked);
     }
 }
+
+#[test]
+fn many_small_boards_are_not_read_four_to_a_round_trip() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    let boards = create_boards(&mut world, ann, group, 300);
+    world.synced_list(bob, group);
+    world.act(bob, |core| boards.iter().for_each(|board| core.keep_current(*board, true)));
+    let (mut most, began) = (0, world.now());
+    while count_events(&world, bob, |event| matches!(event, Event::Refreshed { .. })) < boards.len() {
+        most = most.max(world.device(bob).unshown_documents().count());
+        assert!(world.now() - began < ms(60_000), "some are never read");
+        world.run_for(ms(20));
+    }
+    println!("{most} at once, in {:?}", world.now() - began);
+    assert!((32..=65).contains(&most), "{most} were read at once");
+}

@@ -234,3 +234,21 @@ fn a_mistyped_id_makes_no_board_even_offline() {
     world.settle();
     assert_eq!(world.synced_list(bob, group).len(), 2);
 }
+
+#[test]
+fn boards_are_listed_in_the_order_of_their_making_with_their_makers() {
+    let mut world = World::new(72);
+    let ([ann, bob], group) = team(&mut world);
+    let mut made = Vec::new();
+    for maker in [bob, ann, bob] {
+        made.extend((0..3).map(|_| (create(&mut world, maker, group, "New"), Some(world.user(maker)))));
+        world.run_for(ms(2_000));
+    }
+    world.act(ann, |core| core.rename_board(made[0].0, "Renamed")).unwrap();
+    world.settle();
+    for device in [ann, bob] {
+        let list = world.synced_list(device, group).split_off(1);
+        assert_eq!(Vec::from_iter(list.iter().map(|info| (info.id, info.created_by))), made);
+        assert!(list[0].created_unix_s.is_some() && list[0].created_unix_s < list[8].created_unix_s);
+    }
+}
