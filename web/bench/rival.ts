@@ -47,7 +47,7 @@ export async function measureRival(world: World): Promise<void> {
       await page.context().close();
     }
   }
-  const companies = [];
+  const companies: { side: (typeof sides)[number]; admin: Page; space: string }[] = [];
   for (const side of sides) {
     const admin = await visit(await newPage(), side.url);
     companies.push({ side, admin, space: await admin.evaluate(async (n) => (await notes).fill(n), BOARDS) });

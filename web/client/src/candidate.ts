@@ -57,7 +57,7 @@ export class Candidate {
     let release: (() => void) | undefined;
     try {
       // If this fails, starting the worker tries again, and says why.
-      await Promise.race([this.launcher.prepare().catch(() => undefined), whenAborted(tenure.signal)]);
+      await Promise.race([this.launcher.loadWorker().catch(() => undefined), whenAborted(tenure.signal)]);
       tenure.signal.throwIfAborted();
       release = await platform.lockAsHost(this.device, tenure, this.launcher);
       tenure.signal.throwIfAborted();

@@ -496,7 +496,8 @@ impl<D: Document> Content<D> {
             return Some(vec![self.state.fold()]);
         }
         let Some(last) = self.last_before_mark.filter(|_| self.state.is_marked()) else {
-            self.last_before_mark = outbox.unsaved_edits(self.board).last().map(|(edits, _)| edits.last());
+            self.last_before_mark =
+                outbox.unsaved_edits(self.board).next_back().map(|(edits, _)| edits.last());
             self.state.mark();
             return None;
         };

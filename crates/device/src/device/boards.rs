@@ -137,8 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
-        let unsettled = self.outbox.own_edits(id).map(|(edits, ..)| edits.count as usize).sum();
-        let work = BoardStatus { unsettled, ..self.work_on(id) };
+        let work = self.work_on(id);
         if self.is_purged(id) {
             return BoardStatus { is_purged: true, is_open: self.shown_board(id).is_some(), ..work };
         }

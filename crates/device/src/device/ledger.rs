@@ -8,7 +8,6 @@ use std::collections::{BTreeSet, VecDeque};
 use tessellate_wire::{BoardId, BoardKey, GroupId, Topic};
 
 use super::Device;
-use crate::document::Catalogue;
 use crate::membership::Status;
 use crate::outbox::Upload;
 use crate::rows::Table;
@@ -53,10 +52,8 @@ impl<S: Store, D: Document> Device<S, D> {
             refused_attachments: self.outbox.refused_attachments(id).count(),
             ..BoardStatus::default()
         };
-        for (edits, update) in self.outbox.unsaved_edits(id) {
-            let is_part_of_upload = work.unsaved_attachments > 0 && Catalogue::is_only_adding(update);
-            work.unsaved += if is_part_of_upload { 0 } else { edits.count as usize };
-        }
+        let counts = self.outbox.count_edits(id, work.unsaved_attachments > 0);
+        (work.unsaved, work.unsettled) = (counts.unsaved, counts.unsettled);
         if self.owes_titles(id) {
             work.unsaved += std::mem::take(&mut work.refused);
         }
@@ -99,8 +96,7 @@ impl<S: Store, D: Document> Device<S, D> {
             return false;
         };
         *last = last.or_else(|| self.last_unsaved_edit(id).filter(|_| !self.owes_titles(id)));
-        let is_past = |last| self.outbox.unsaved_edits(id).all(|(edits, _)| !edits.contains(last));
-        last.is_some_and(is_past) || self.work_on(id).unsaved == 0
+        last.is_some_and(|last| !self.outbox.is_unsaved(id, last)) || self.work_on(id).unsaved == 0
     }
 
     /// The same for all but its edits.
@@ -145,7 +141,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// It is saved only once all earlier ones are.
     pub fn last_unsaved_edit(&self, id: BoardId) -> Option<EditId> {
-        self.outbox.unsaved_edits(id).last().map(|(edits, _)| edits.last())
+        self.outbox.unsaved_edits(id).next_back().map(|(edits, _)| edits.last())
     }
 
     pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {

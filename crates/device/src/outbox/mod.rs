@@ -3,6 +3,7 @@
 mod attachments;
 mod condensing;
 mod copies;
+mod counts;
 mod edit_window;
 mod entry;
 mod fenced;
@@ -248,11 +249,21 @@ impl Outbox {
         self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
     }
 
-    pub fn unsaved_edits(&self, board: BoardId) -> impl Iterator<Item = (Edits, &Bytes)> {
+    pub fn count_edits(&self, board: BoardId, has_uploads: bool) -> counts::Counts {
+        self.queues.get(&Topic::Board(board)).map(|queue| queue.counts(has_uploads)).unwrap_or_default()
+    }
+
+    /// It looks from both ends, since the oldest and the newest are asked about most.
+    pub fn is_unsaved(&self, board: BoardId, edit: EditId) -> bool {
+        let mut pairs = self.unsaved_edits(board).zip(self.unsaved_edits(board).rev());
+        pairs.any(|((early, _), (late, _))| early.contains(edit) || late.contains(edit))
+    }
+
+    pub fn unsaved_edits(&self, board: BoardId) -> impl DoubleEndedIterator<Item = (Edits, &Bytes)> {
         self.unsaved_cargo(board).filter_map(Cargo::edits)
     }
 
-    fn unsaved_cargo(&self, board: BoardId) -> impl Iterator<Item = &Cargo> {
+    fn unsaved_cargo(&self, board: BoardId) -> impl DoubleEndedIterator<Item = &Cargo> {
         let queue = self.queues.get(&Topic::Board(board)).into_iter();
         queue.flat_map(|queue| queue.entries.range(queue.saved..)).map(|entry| &entry.cargo)
     }

@@ -1,5 +1,6 @@
 //! One topic's unsettled records, sent in order and recalled until relays have signed for them.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId, Time, Topic};
 
 use super::copies::Copied;
+use super::counts::Counts;
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
 use super::one_relay::Stride;
@@ -42,6 +44,8 @@ pub(super) struct Queue {
     pub topic: Topic,
     pub entries: VecDeque<Entry>,
     pub next_row: u64,
+    /// As [`Queue::counts`] last found them.
+    pub counts: Cell<Counts>,
     /// Bytes sent in this pass and not saved yet.
     pub in_flight: usize,
     window: EditWindow,
@@ -108,6 +112,7 @@ impl Queue {
             topic,
             entries: VecDeque::new(),
             next_row: 0,
+            counts: Cell::default(),
             in_flight: 0,
             window: EditWindow::default(),
             paused_until: Time(0),

@@ -16,6 +16,7 @@ const NOT_LOADED = 'the worker could not be loaded; `workerUrl` can say where it
 export class BrowserLauncher implements Launcher {
   private files: WorkerFiles | undefined;
   private copyRuns: boolean | undefined;
+  private isClosed = false;
   private trial: Promise<boolean> | undefined;
   private next: { loaded: Promise<Worker>; life: AbortController; isLoaded?: boolean } | undefined;
 
@@ -29,15 +30,21 @@ export class BrowserLauncher implements Launcher {
   }
 
   async prepare(): Promise<void> {
+    await this.loadWorker();
+    await this.trial;
+  }
+
+  async loadWorker(): Promise<void> {
     const { loaded, life } = this.loadNext();
     await loaded;
-    this.copyRuns = await (this.trial ??= this.tryCopy(life.signal));
+    // The device starts meanwhile.
+    this.trial ??= this.tryCopy(life.signal).then((runs) => (this.copyRuns = runs));
   }
 
   start(start: Start, receive: (message: FromWorker) => void): DeviceWorker {
     const { loaded, life } = this.loadNext();
     this.next = undefined;
-    if (this.copyRuns === false) this.loadNext();
+    void this.trial?.then((runs) => runs || this.isClosed || this.loadNext());
     let running: Worker | undefined;
     const tell = (message: FromWorker) => life.signal.aborted || receive(message);
     loaded
@@ -54,6 +61,7 @@ export class BrowserLauncher implements Launcher {
   }
 
   close(): void {
+    this.isClosed = true;
     this.next?.life.abort();
     this.next = this.files = undefined;
   }

@@ -37,6 +37,8 @@ export interface Platform {
 export interface Launcher {
   /** Resolves once the next worker needs nothing more from the network. */
   prepare(): Promise<void>;
+  /** The part of that which the next start needs. */
+  loadWorker(): Promise<void>;
   /** The next worker would have to come from the app's server. */
   readonly needsServer?: boolean;
   start(start: Start, receive: (message: FromWorker) => void): DeviceWorker;

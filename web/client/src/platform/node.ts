@@ -36,6 +36,7 @@ export const platform: Platform = {
 
   newLauncher: (urls) => ({
     prepare: () => Promise.resolve(),
+    loadWorker: () => Promise.resolve(),
     start: (start, receive) => startWorker({ ...start, urls }, receive),
     close: () => undefined,
   }),

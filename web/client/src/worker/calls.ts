@@ -172,14 +172,17 @@ export function makeCalls(
           }
         }),
       ),
-    renameBoard: async (board: BoardId, space: SpaceId, title: string) => {
-      await withTitles(space, once, (core) => core.renameBoard(board, title));
-      lists.tell(space);
-    },
+    renameBoard: (board: BoardId, space: SpaceId, title: string) =>
+      lists.whileChanging(
+        space,
+        withTitles(space, once, (core) => core.renameBoard(board, title)),
+      ),
     setTrashed: async (board: BoardId, space: SpaceId, isTrashed: boolean) => {
       await lists.find(space, [board]);
-      await withTitles(space, once, (core) => core.setTrashed(board, isTrashed));
-      lists.tell(space);
+      await lists.whileChanging(
+        space,
+        withTitles(space, once, (core) => core.setTrashed(board, isTrashed)),
+      );
     },
     purgeBoards: async (space: SpaceId, boards: BoardId[]) => {
       await lists.find(space, boards);

@@ -13,8 +13,7 @@ export class Driver {
     (connection, frame) => this.act((core) => core.handleFrame(connection, frame)),
     (connection) => this.act((core) => core.handleClosed(connection)),
   );
-  /** A turn waits behind the input that has already arrived. Unlike a timer, a message is not delayed. */
-  private readonly turns = new MessageChannel();
+  private readonly planTurn = behindInput(() => this.takeTurn());
   /** Of the changes that ended in the last turn. */
   private readonly outcomes = new Map<number, Outcome>();
   private readonly waits = new Waits(() => this.requestTurn());
@@ -32,9 +31,7 @@ export class Driver {
     private readonly onTurn: (events: CoreEvent[]) => void,
     private readonly onLoaded: () => void,
     private readonly beforeTurn: () => void,
-  ) {
-    this.turns.port1.onmessage = () => this.takeTurn();
-  }
+  ) {}
 
   /** Calls the core, and has a turn follow. */
   act<T>(call: (core: Core) => T): T {
@@ -44,7 +41,7 @@ export class Driver {
   }
 
   requestTurn(): void {
-    if (!this.isTurnDue) this.turns.port2.postMessage(null);
+    if (!this.isTurnDue) this.planTurn();
     this.isTurnDue = true;
   }
 
@@ -140,4 +137,13 @@ export class Driver {
     };
     this.alarm = { atMs, timer: setTimeout(ring, Math.max(0, Math.ceil(atMs - performance.now()))) };
   }
+}
+
+/** Returns a call that has the work done after the input that has already arrived. Unlike a timer, it adds no delay. */
+function behindInput(work: () => void): () => void {
+  // Node.js takes up to a thousand messages of one port in a row, so turns by message would starve all else.
+  if ('setImmediate' in globalThis) return () => void setImmediate(work);
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = work;
+  return () => port2.postMessage(null);
 }

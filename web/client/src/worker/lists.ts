@@ -17,6 +17,8 @@ const LONGEST_PAUSE_MS = 1000;
 export class Lists {
   private readonly followed = new Set<SpaceId>();
   private readonly changed = new Set<SpaceId>();
+  private readonly untold = new Map<SpaceId, (() => void)[]>();
+  private changing = 0;
   private pausedUntilMs = 0;
   private factor = PAUSE_PER_WORK;
 
@@ -43,12 +45,28 @@ export class Lists {
     this.followed.add(space);
   }
 
+  /** Resolves once the tabs have a list that shows the work. Calls that overlap share one. */
+  async whileChanging(space: SpaceId, work: Promise<unknown>): Promise<void> {
+    this.changing++;
+    try {
+      await work;
+      const told = this.untold.get(space) ?? [];
+      this.untold.set(space, told);
+      this.handleChange(space);
+      return new Promise((resolve) => told.push(resolve));
+    } finally {
+      if (--this.changing === 0) for (const waiting of [...this.untold.keys()]) this.tell(waiting);
+    }
+  }
+
   tell(space: SpaceId): void {
     this.tellAll({
       type: 'space',
       space,
       list: this.driver.act((core) => core.boards(space) as ListedBoard[]),
     });
+    this.untold.get(space)?.forEach((resolve) => resolve());
+    this.untold.delete(space);
   }
 
   async sync(space: SpaceId): Promise<void> {
