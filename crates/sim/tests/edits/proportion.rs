@@ -1,7 +1,8 @@
 //! A device's work grows with what it is asked to do, and not with what else waits or how long it has run.
 
-use tessellate_device::Event;
+use tessellate_device::{Event, YrsDocument};
 use tessellate_sim::{World, ms};
+use yrs::{Array, Transact, WriteTxn};
 
 use crate::{count_events, team};
 
@@ -44,4 +45,26 @@ fn the_store_of_a_writer_that_never_rests_levels_off() {
     world.open(ann, board);
     world.settle();
     assert!(world.board(bob, board)["picture"].starts_with("399"));
+}
+
+/// An open bug. Merging takes about a microsecond for each item, and a keystroke on another board waits for the turn.
+#[test]
+#[should_panic(expected = "items in one turn")]
+fn a_large_board_is_merged_over_several_turns() {
+    let mut world = World::new(71_000_003);
+    let ([ann, bob], group) = team(&mut world);
+    let board = group.first_board();
+    let items = 100_000;
+    let (_, update) = YrsDocument::new(7).edit(|edit| {
+        let list = edit.get_or_insert_array("list");
+        (0..items).for_each(|item| _ = list.push_front(edit, item));
+    });
+    world.act(ann, |core| core.apply_edit(board, update.unwrap())).unwrap();
+    let mut merged = 0;
+    world.run_until("it has some", |world| {
+        let document = world.device(bob).document(board).unwrap().doc();
+        merged = document.get_or_insert_array("list").len(&document.transact());
+        merged > 0
+    });
+    assert!(merged <= 20_000, "it merged {merged} items in one turn");
 }
