@@ -25,6 +25,7 @@ pub(super) struct Groups {
     alarms: BTreeSet<(Time, GroupId)>,
     loaded_weight: usize,
     turn: u64,
+    advanced: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,6 +138,11 @@ impl Groups {
         self.all.insert(group.id(), Box::new(Entry { group, alarm: None, weight: 0, last_turn: self.turn }));
     }
 
+    /// Differs whenever a group may have changed.
+    pub fn stamp(&self) -> (u64, usize) {
+        (self.advanced, self.touched.len())
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.alarms.first().map(|(at, _)| *at)
     }
@@ -149,6 +155,7 @@ impl Groups {
         let has_majority = context.host.relay().is_some() && context.host.reachable().len() >= MAJORITY;
         while let Some(id) = self.touched.pop_first().or_else(|| context.pacing.next(now, has_majority)) {
             let Some(entry) = self.all.get_mut(&id) else { continue };
+            self.advanced += 1;
             // Alarms only repeat requests, and a new session touches every group.
             let alarm = entry.group.advance(context).filter(|_| context.host.relay().is_some());
             if let Some(old) = std::mem::replace(&mut entry.alarm, alarm) {

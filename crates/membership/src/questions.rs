@@ -23,6 +23,11 @@ impl Membership {
         self.groups.iter().filter(|group| !group.is_cleared() && !group.is_only_invited()).map(Group::shown)
     }
 
+    /// While it stays the same, so do the groups. A driver then need not compare thousands after each keystroke.
+    pub fn groups_stamp(&self) -> (u64, usize) {
+        self.groups.stamp()
+    }
+
     pub fn is_cleared(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::is_cleared)
     }

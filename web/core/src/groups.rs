@@ -49,7 +49,10 @@ impl Core {
     #[wasm_bindgen(js_name = haveGroupsChanged)]
     pub fn have_groups_changed(&mut self) -> bool {
         let (membership, (groups, changes)) = (self.device.membership(), &mut self.listed);
-        let have_changed = !membership.confirmed_groups().eq(&*groups) || !membership.changes().eq(&*changes);
+        let stamp = Some(membership.groups_stamp());
+        let may_differ = std::mem::replace(&mut self.groups_stamp, stamp) != stamp;
+        let have_changed =
+            may_differ && !membership.confirmed_groups().eq(&*groups) || !membership.changes().eq(&*changes);
         if have_changed {
             *groups = membership.confirmed_groups().cloned().collect();
             *changes = membership.changes().cloned().collect();

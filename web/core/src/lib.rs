@@ -43,6 +43,7 @@ pub struct Core {
     device: Device<MirroredStore, Pages>,
     /// As the tabs were last told.
     listed: (Vec<GroupInfo>, Vec<ChangeInfo>),
+    groups_stamp: Option<(u64, usize)>,
 }
 
 #[derive(Deserialize)]
@@ -222,7 +223,7 @@ impl Core {
         // Every tab offers a token once it is welcomed, so the first request need not be passed on.
         device.renew_tokens();
         device.take_token_request();
-        Core { device, listed: Default::default() }
+        Core { device, listed: Default::default(), groups_stamp: None }
     }
 }
 

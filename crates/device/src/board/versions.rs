@@ -24,6 +24,14 @@ impl<D: Document> Board<D> {
         self.full.as_ref().map(|full| full.content.catalogue()).unwrap_or_default()
     }
 
+    /// Good only for questions about this blob.
+    pub fn catalogue_about(&self, blob: BlobId) -> Catalogue {
+        self.full
+            .as_ref()
+            .map(|full| full.content.part_of_catalogue(|all| all.about(blob)))
+            .unwrap_or_default()
+    }
+
     /// See [`Catalogue::listed_and_given_up`].
     pub fn wrongly_ended_version(&self, blob: BlobId) -> Option<Entry> {
         let content = &self.full.as_ref()?.content;
@@ -70,12 +78,15 @@ impl<D: Document> Board<D> {
 impl<D> Content<D> {
     /// Without the versions that have ended, and [mended](Catalogue::mended).
     pub fn catalogue(&self) -> Catalogue {
-        let mut catalogue = self.state.catalogue().clone();
-        self.interim.iter().for_each(|interim| catalogue.merge(interim.catalogue().clone()));
-        match catalogue.is_empty() {
-            true => catalogue,
-            false => catalogue.without(&self.replica.pending.all_spent()).mended(),
-        }
+        self.part_of_catalogue(Catalogue::clone)
+    }
+
+    fn part_of_catalogue(&self, part: impl Fn(&Catalogue) -> Catalogue) -> Catalogue {
+        let mut catalogue = part(self.state.catalogue());
+        self.interim.iter().for_each(|interim| catalogue.merge(part(interim.catalogue())));
+        let spent = catalogue.versions.keys().copied().filter(|blob| self.replica.pending.has_spent(*blob));
+        let spent = spent.collect();
+        catalogue.without(&spent).mended()
     }
 
     /// The edit without which a snapshot would take attachments from a version, and one of those. Its bases have

@@ -168,6 +168,15 @@ impl Catalogue {
         self.has_restored(blob) || self.hold_on(*blob).is_some()
     }
 
+    /// Without the notes of other attachments, which may be thousands and have no bearing on this one's.
+    pub fn about(&self, blob: BlobId) -> Catalogue {
+        // Marks and lists have short ids.
+        let [[first, last], _] = BlobId::SPANS;
+        let notes = self.attachments.range(first..=last).chain(self.attachments.get_key_value(&blob));
+        let attachments = notes.map(|(id, ticks)| (*id, ticks.clone())).collect();
+        Catalogue { versions: self.versions.clone(), attachments }
+    }
+
     pub fn has_attachment(&self, blob: &BlobId) -> bool {
         self.attachments.contains_key(blob)
     }

@@ -23,14 +23,14 @@ impl<S: Store, D: Document> Device<S, D> {
         if !self.has_released(id, blob) {
             self.edit_catalogue(
                 id,
-                self.catalogue(id).removing(blob, self.core.context.calendar.best_guess()),
+                self.catalogue_about(id, blob).removing(blob, self.core.context.calendar.best_guess()),
             );
         }
     }
 
     /// Whether a version that this device may see holds a removed attachment.
     pub(in crate::device) fn is_in_version(&mut self, id: BoardId, blob: BlobId) -> bool {
-        let hold = self.catalogue(id).hold_on(blob);
+        let hold = self.catalogue_about(id, blob).hold_on(blob);
         self.check_writable(id).is_ok() && hold.is_some_and(|hold| hold.epoch >= self.own_joining(id))
     }
 

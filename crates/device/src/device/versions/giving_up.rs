@@ -22,7 +22,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.agenda.touch(topic);
         let is_upload = self.outbox.is_uploading(id, blob) || self.outbox.is_refused(id, blob);
         let is_scarce = is_upload && blob::is_stored(&self.core.context.rows, topic);
-        if (is_scarce || self.downloads.contains_key(&topic)) && self.catalogue(id).keeps(&blob) {
+        if (is_scarce || self.downloads.contains_key(&topic)) && self.catalogue_about(id, blob).keeps(&blob) {
             return;
         }
         if is_scarce { self.doubt_upload(id, blob) } else { blob::delete(&mut self.core.context.rows, topic) }

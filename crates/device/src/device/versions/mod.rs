@@ -122,6 +122,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get(&id).map(Board::catalogue).unwrap_or_default()
     }
 
+    fn catalogue_about(&self, id: BoardId, blob: BlobId) -> Catalogue {
+        self.boards.get(&id).map(|board| board.catalogue_about(blob)).unwrap_or_default()
+    }
+
     fn own_joining(&mut self, id: BoardId) -> u64 {
         self.core.membership.joined(&mut self.core.context, id.group).unwrap_or(u64::MAX)
     }
