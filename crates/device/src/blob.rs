@@ -249,8 +249,8 @@ pub(crate) struct Download {
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
-    /// The board has no word of such an attachment, which may be another board's.
-    is_unannounced: bool,
+    /// The attachment is another board's.
+    is_foreign: bool,
     /// That is so, or no member can have given an attachment this id. So its upload is not waited for.
     is_made_up: bool,
     /// To witnesses, since the last chunk came.
@@ -308,7 +308,7 @@ impl Download {
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
-            is_unannounced: false,
+            is_foreign: false,
             is_made_up: false,
             question: None,
         }
@@ -317,6 +317,11 @@ impl Download {
     /// Known once any chunk is held.
     pub fn count(&self) -> Option<u64> {
         self.count
+    }
+
+    /// It is of an attachment, and the relay has had none of that so far.
+    pub fn is_in_vain(&self) -> bool {
+        self.is_attachment && self.held.is_empty() && self.failures > 0
     }
 
     pub fn holds(&self, index: u64) -> bool {
@@ -392,15 +397,10 @@ impl Download {
         self.feed.end_fetch(context, false, Some(refusal));
     }
 
-    pub fn advance<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        board: BoardId,
-        is_unannounced: bool,
-    ) -> Progress {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, is_foreign: bool) -> Progress {
         let topic = self.feed.topic;
-        self.is_made_up &= is_unannounced || !self.is_unannounced;
-        self.is_unannounced = is_unannounced;
+        self.is_made_up &= is_foreign || !self.is_foreign;
+        self.is_foreign = is_foreign;
         let is_later_turn = |page: &mut Page| core.context.is_due(topic, Time(page.came_at.0 + 1));
         self.unopened.take_if(is_later_turn).into_iter().for_each(|page| self.open_some(core, board, page));
         let context = &mut core.context;
@@ -479,7 +479,7 @@ impl Download {
         self.is_denied = false;
         self.is_made_up = self.is_attachment
             && self.held.is_empty()
-            && matches!(self.feed.topic, Topic::Blob(_, blob @ BlobId::Long(_)) if self.is_unannounced || !passes_check(blob))
+            && matches!(self.feed.topic, Topic::Blob(_, blob @ BlobId::Long(_)) if self.is_foreign || !passes_check(blob))
             && !self.feed.topic.is_version()
             && !core.membership.takes_unchecked_blob_ids(&mut core.context, board.group);
         if self.failures == 0 {

@@ -188,11 +188,7 @@ impl<D: Document> Board<D> {
         })
     }
 
-    /// Whether no saved edit names the attachment, since its author notes it in the catalogue ahead of any.
-    pub fn rules_out(&self, blob: BlobId) -> bool {
-        self.is_synced && !self.has_noted(blob)
-    }
-
+    /// Whether the catalogue has word of the attachment.
     pub fn has_noted(&self, blob: BlobId) -> bool {
         self.state().is_some_and(|state| state.catalogue().has_attachment(&blob))
     }

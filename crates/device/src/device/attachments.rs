@@ -7,7 +7,6 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::Device;
 use crate::blob::{self, MAX_BLOB_BYTES};
-use crate::blob_name::passes_check;
 use crate::seeking::Seeking;
 use crate::{Document, Error, Store};
 
@@ -158,14 +157,6 @@ impl<S: Store, D: Document> Device<S, D> {
         {
             self.downloads.remove(&Topic::Blob(id, blob));
             return Err(Error::NoSuchAttachment);
-        }
-        let (topic, absent) = (Topic::Blob(id, blob), &mut self.core.context.absent_blobs);
-        if absent.get(&topic).is_some_and(blob::Absence::is_witnessed)
-            && passes_check(blob)
-            && self.boards.get(&id).is_some_and(|board| board.has_noted(blob))
-        {
-            // It was asked for before the board had word of it.
-            absent.remove(&topic);
         }
         Ok(())
     }

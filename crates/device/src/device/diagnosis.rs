@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId, Topic};
 
 use super::Device;
 use crate::membership::{Error, GroupInfo, Status};
@@ -50,6 +50,14 @@ impl<S: Store, D: Document> Device<S, D> {
         for id in self.boards_awaiting_restores() {
             let message = "another device has begun a restore, and has up to 30 s to end it";
             findings.push(Finding { board: Some(id), ..finding(Code::AwaitsRestore, message) });
+        }
+        let unannounced = self.downloads.keys().filter_map(|topic| match *topic {
+            Topic::Blob(id, blob) => self.is_unannounced(id, blob).then_some(id),
+            _ => None,
+        });
+        for id in BTreeSet::from_iter(unannounced) {
+            let message = "the board has no word of an attachment that is asked for: its author is offline, or it is another board's";
+            findings.push(Finding { board: Some(id), ..finding(Code::AwaitsMember, message) });
         }
         let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
         for id in BTreeSet::from_iter(open.chain(self.ledger_boards())) {

@@ -8,6 +8,7 @@ mod clearing;
 mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod embargoes;
+mod foreign_attachments;
 pub(crate) mod import;
 mod inbound;
 pub(crate) mod ledger;

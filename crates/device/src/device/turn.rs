@@ -294,10 +294,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.advance_check(topic);
                 self.drafts.feed(&mut self.core, &mut self.outbox, topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
-                let is_unannounced = || self.boards.get(&id).is_some_and(|board| board.rules_out(blob));
+                let is_foreign = self.is_foreign_attachment(id, blob);
                 let download = self.downloads.get_mut(&topic);
-                let progress =
-                    download.map(|download| download.advance(&mut self.core, id, is_unannounced()));
+                let progress = download.map(|download| download.advance(&mut self.core, id, is_foreign));
                 let context = &mut self.core.context;
                 if progress.is_some_and(|progress| progress != Progress::Fetching) {
                     context.agenda.touch(Topic::Board(id));

@@ -47,16 +47,18 @@ export class Lists {
 
   /** Resolves once the tabs have a list that shows the work. Calls that overlap share one. */
   async whileChanging(space: SpaceId, work: Promise<unknown>): Promise<void> {
+    let whenTold: Promise<void>;
     this.changing++;
     try {
       await work;
       const told = this.untold.get(space) ?? [];
       this.untold.set(space, told);
       this.handleChange(space);
-      return new Promise((resolve) => told.push(resolve));
+      whenTold = new Promise((resolve) => told.push(resolve));
     } finally {
       if (--this.changing === 0) for (const waiting of [...this.untold.keys()]) this.tell(waiting);
     }
+    return whenTold;
   }
 
   tell(space: SpaceId): void {
