@@ -169,7 +169,12 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub(in crate::device) fn advance_board_check(&mut self, id: BoardId) {
         let Some(mut check) = self.spaces.checks.running.remove(&id) else { return };
-        let (topic, may_check, context) = (Topic::Board(id), self.may_check(id), &mut self.core.context);
+        // A board that is kept current may stay open after its reading.
+        let is_read = matches!(check, Check::Judging)
+            && self.core.context.is_backstage(id)
+            && self.boards.get(&id).is_some_and(|board| board.is_synced());
+        let (topic, may_check, context) =
+            (Topic::Board(id), is_read || self.may_check(id), &mut self.core.context);
         if !may_check {
             self.news.stop(context, id);
             return context.agenda.touch(Topic::Group(id.group));
