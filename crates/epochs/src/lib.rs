@@ -30,6 +30,7 @@ mod merging;
 mod pages;
 mod pool;
 mod purges;
+pub mod rehearsals;
 mod rows;
 pub mod seatings;
 mod serving;

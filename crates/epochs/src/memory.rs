@@ -25,7 +25,7 @@ use tessellate_relay_base::rows::{Table, parse};
 
 /// Of all the acceptor's rows.
 const FORMAT_VERSION: u16 = 1;
-const PAGE_GROUPS: usize = 2048;
+pub const PAGE_GROUPS: usize = 2048;
 /// Read at once. Few, since those past the end of a range are read for nothing.
 const SCAN_GROUPS: usize = 128;
 const CUSTODY_ROW: &[u8] = b"custody";

@@ -4,15 +4,18 @@
 //! it, and a wrong guess of what will be read costs a wait and never an answer.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tessellate_wire::Topic;
 use tessellate_wire::log::{Heads, LogId};
+
+use crate::Rehearsal;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FetchId(pub u64);
 
 /// A read that the core expects to make.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub enum Read {
     Row(Vec<u8>),
     Rows {
@@ -32,6 +35,14 @@ pub enum Read {
         cursor: Heads,
         max_bytes: usize,
     },
+    /// Whatever this reads, for reads that follow from what earlier ones find.
+    Rehearsed(Arc<dyn Fn(&mut Rehearsal) + Send + Sync>),
+}
+
+impl Read {
+    pub fn rehearsed(work: impl Fn(&mut Rehearsal) + Send + Sync + 'static) -> Read {
+        Read::Rehearsed(Arc::new(work))
+    }
 }
 
 /// Small values are few, and often all in memory while large ones are not.

@@ -16,7 +16,7 @@ pub use disk::{
     Condition, DiskStore, Event, OpenError, Opened, Options, ReadCounts, WriteGauge, WriteLoad,
     evict_from_cache,
 };
-pub use engine::{Engine, Failure};
+pub use engine::{Engine, Failure, Rehearsal};
 pub use fetch::{FetchId, Read, Values};
 pub use memory::MemoryStore;
 pub use simulated::{SimDisk, SimStore};

@@ -67,6 +67,14 @@ fn what_a_fetch_has_found_is_never_read_once_it_is_out_of_date() {
                     let ((topic, log), max_bytes) = (pick_log(rng), 1 << rng.random_range(0..12));
                     let reads = vec![
                         Read::Row(pick_key(rng)),
+                        Read::rehearsed(move |store| {
+                            store.remove(&topic);
+                            store
+                                .scan(&[]..&[u8::MAX], max_bytes % 6)
+                                .iter()
+                                .for_each(|(key, _)| store.delete(key));
+                            store.topics(&[], 2).iter().for_each(|topic| _ = store.logs(topic));
+                        }),
                         Read::Rows { keys: pick_key(rng)..pick_key(rng), limit: rng.random_range(0..6) },
                         Read::Run { topic, log, position: rng.random_range(0..20), max_bytes },
                         Read::Records { topic: pick_log(rng).0, cursor: Vec::new(), max_bytes },

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
-use fetching::Fetching;
+use fetching::{Fetching, Gate};
 use moves::Moves;
 use repair::feed::Feed;
 use repair::filling::Filling;
@@ -120,6 +120,7 @@ pub struct Owner<S> {
     lapses: Lapses,
     purging: Purging,
     shedding: Shedding,
+    shedding_gate: Gate,
     cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
@@ -161,6 +162,7 @@ impl<S: Store> Owner<S> {
             pulls: Pulls::open(&shared.store),
             shared,
             shedding,
+            shedding_gate: Gate::default(),
             feed,
             disk_behind_since: None,
             is_disk_overflowing: false,
@@ -207,7 +209,7 @@ impl<S: Store> Owner<S> {
         }
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
-        let is_peer = shares_shards && !is_sibling;
+        let is_peer = if is_sibling { handover::is_for_handover(&message) } else { shares_shards };
         if let Some(message) = if is_peer { self.unless_cold_message(from, message) } else { Some(message) } {
             self.handle_fetched_message(from, shares_shards, message);
         }
@@ -448,7 +450,12 @@ impl<S: Store> Owner<S> {
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
-        let pledges = self.pledges.tick(&mut self.shared, &self.follower, self.origin.oldest_sent_at());
+        let pledges = self.pledges.tick(
+            &mut self.shared,
+            &mut self.fetching,
+            &self.follower,
+            self.origin.oldest_sent_at(),
+        );
         self.publish_pledges(pledges);
         self.continue_upgrade();
         self.pulls.expire(&mut self.shared, unread_for);
@@ -464,15 +471,15 @@ impl<S: Store> Owner<S> {
         let heirs = self.offer_kept_shards();
         self.feed
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
-        self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
-        self.shared.tend_erasures();
+        self.trims.tick(&mut self.shared, &mut self.fetching, &self.follower, &mut self.snapshot_questions);
+        self.shared.tend_erasures(&mut self.fetching);
         self.forget_old_joins();
         self.last_sent.tick(&mut self.shared.store, self.shared.cx.clock.unix_s);
         self.tend_cuts();
         self.tend_lapses();
-        self.erasing.step(&mut self.shared);
-        self.purging.step(&mut self.shared);
-        self.shedding.tick(&mut self.shared.store);
+        self.erasing.step(&mut self.shared, &mut self.fetching);
+        self.purging.step(&mut self.shared, &mut self.fetching);
+        self.shedding.tick(&mut self.shared, &mut self.fetching, &mut self.shedding_gate);
         self.tend_bucket();
         self.note_deferred_snapshots();
         self.snapshot_questions.tick(&mut self.shared);

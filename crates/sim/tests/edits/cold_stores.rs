@@ -1,13 +1,17 @@
 //! Nodes whose stores are far larger than their memory, so that work waits while other threads read for it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_device::membership::Change;
+use tessellate_device::EditState;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
 
-use crate::snapshots::{await_trim, write};
-use crate::{await_key, team};
+use crate::snapshots::{await_trim, trimmed_at, write};
+use crate::{await_key, request_from, team};
 
 const HOME: NodeId = NodeId { relay: RelayId::ALL[0], number: 0 };
 /// Long enough for anything to happen meanwhile.
@@ -104,16 +108,125 @@ fn a_relay_that_catches_up_holds_up_no_peers_main_thread_with_records() {
     assert_eq!(logs(&mut world, HOME), logs(&mut world, NodeId { relay: relay(1), number: 0 }));
 }
 
+#[test]
+fn a_change_of_an_idle_group_holds_up_no_main_thread() {
+    for kind in 0..4 {
+        let mut world = World::new(8);
+        let ([ann, bob], group) = team(&mut world);
+        let [cy] = world.add_users();
+        write(&mut world, bob, group, 2);
+        go_cold(&mut world, ms(5));
+        let changes = [
+            Change::Remove { user: world.user(bob) },
+            Change::Add { users: vec![world.user(cy)], role: Role::Editor },
+            Change::Rotate,
+            Change::Delete,
+        ];
+        world.commit(ann, group, changes[kind].clone());
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(blocking_reads(&mut world, group), [""; 0], "{:?}", changes[kind]);
+    }
+}
+
 /// An open bug.
 #[test]
 #[should_panic(expected = "a main thread waited")]
-fn a_change_of_an_idle_group_holds_up_no_main_thread() {
-    let mut world = World::new(8);
+fn fencing_a_groups_further_boards_holds_up_no_main_thread() {
+    let mut world = World::new(13);
     let ([ann, bob], group) = team(&mut world);
+    let board = nth_board(group, 1);
+    world.open(bob, board);
+    world.set(bob, board, "old", "1");
+    world.settle();
+    world.close(bob, board);
     go_cold(&mut world, ms(5));
     world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_for(Duration::from_secs(5));
     let blocking = blocking_reads(&mut world, group);
     assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
+}
+
+#[test]
+fn a_removed_writers_questions_about_its_edits_hold_up_no_main_thread() {
+    let mut world = World::new(9);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 8);
+    world.isolate(bob);
+    let edit = world.set(bob, group, "late", "1");
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.close(bob, group);
+    go_cold(&mut world, ms(5));
+    let asked = Rc::new(Cell::new(0));
+    let count = asked.clone();
+    world.watch(move |packet| {
+        count.update(|count| {
+            count + usize::from(matches!(request_from(packet, bob), Some(Request::AskFenced { .. })))
+        })
+    });
+    world.heal();
+    world.run_until("it is refused", |world| world.edit_state(edit) == Some(EditState::Refused));
+    world.run_for(Duration::from_secs(5));
+    assert!(asked.get() > 0);
+    let blocking = blocking_reads(&mut world, group);
+    let is_searched = |key: &String| ["c", "t", "rs", "rL"].iter().any(|letters| key.starts_with(letters));
+    assert!(!blocking.iter().any(is_searched), "{blocking:?}");
+}
+
+#[test]
+fn a_trim_and_its_erasure_hold_up_no_main_thread() {
+    let mut setup = Setup::new(10);
+    (setup.limits.snapshot_after_records, setup.limits.trim_grace_s, setup.limits.keep_trimmed_s) =
+        (20, 100, 150);
+    let mut world = World::with(setup);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 32);
+    world.run_for(Duration::from_secs(20));
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    let trimmed = |world: &mut World| world.status(HOME).unwrap().records_trimmed;
+    go_cold(&mut world, ms(5));
+    assert_eq!(trimmed(&mut world), 0);
+    world.run_for(Duration::from_secs(60));
+    assert!(trimmed(&mut world) > 0);
+    assert_eq!(blocking_reads(&mut world, group), [""; 0], "the trim");
+    go_cold(&mut world, ms(5));
+    assert_eq!(trimmed_at(&mut world, HOME.relay, group), 0);
+    world.run_for(Duration::from_secs(120));
+    assert!(trimmed_at(&mut world, HOME.relay, group) > 0);
+    assert_eq!(blocking_reads(&mut world, group), [""; 0], "the erasure");
+}
+
+#[test]
+fn a_move_of_shards_holds_up_no_main_thread() {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(11) });
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 8);
+    world.run_for(Duration::from_secs(2));
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    go_cold(&mut world, ms(5));
+    world.move_shards(HOME.relay, &[1]);
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_until("it has ended", |world| world.has_handed_over(HOME.relay));
+    world.run_for(Duration::from_secs(120));
+    world.take_blocking_reads(NodeId { number: 1, ..HOME });
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+    assert_eq!(world.store(HOME).logs(&Topic::of_group(group)), []);
+}
+
+#[test]
+fn a_review_of_pledges_holds_up_no_main_thread() {
+    let mut world = World::new(12);
+    let ([ann, bob], group) = team(&mut world);
+    [ann, bob].into_iter().for_each(|device| world.prefer_relay(device, HOME.relay));
+    [3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+    write(&mut world, ann, group, 8);
+    world.run_for(Duration::from_secs(2));
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    go_cold(&mut world, ms(5));
+    [3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(60));
+    let blocking = world.take_blocking_reads(HOME);
+    assert!(!blocking.iter().any(|key| key.starts_with(b"rp") || key.starts_with(b"rL")), "{blocking:?}");
+    assert_eq!(world.store(HOME).scan(b"p"..b"q", 1), []);
 }
 
 #[test]

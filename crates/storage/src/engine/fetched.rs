@@ -19,6 +19,8 @@ use crate::{FetchId, Read};
 /// Of each of two generations. Dropping one must not make a long turn.
 const MOST_ENTRIES: usize = 8192;
 const MOST_BYTES: usize = 32 << 20;
+/// A stretch is found although so many short ones begin inside it.
+const MOST_NESTED: usize = 8;
 
 pub enum Finding {
     Value(Vec<u8>, Option<Bytes>),
@@ -97,8 +99,10 @@ impl Fetched {
 
     fn stretch_at(&self, key: &[u8]) -> Option<&Stretch> {
         let up_to = (Bound::Unbounded, Bound::Included(key));
-        let nearest =
-            self.generations.iter().filter_map(|it| it.stretches.range::<[u8], _>(up_to).next_back());
+        let nearest = self
+            .generations
+            .iter()
+            .flat_map(|it| it.stretches.range::<[u8], _>(up_to).rev().take(MOST_NESTED));
         nearest.map(|(_, stretch)| stretch).find(|stretch| key < &stretch.end[..])
     }
 }
@@ -106,7 +110,16 @@ impl Fetched {
 impl<T: ReadTable> ReadTable for WithFetched<'_, T> {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
         let known = self.fetched.generations.iter().find_map(|generation| generation.values.get(key));
-        known.map_or_else(|| self.table.get(key), |value| Ok(value.clone()))
+        let known = known.cloned().or_else(|| {
+            let entries = &self.fetched.stretch_at(key)?.entries;
+            Some(
+                entries
+                    .binary_search_by(|(other, _)| other[..].cmp(key))
+                    .ok()
+                    .map(|at| entries[at].1.clone()),
+            )
+        });
+        known.map_or_else(|| self.table.get(key), Ok)
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {

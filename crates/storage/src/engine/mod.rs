@@ -9,6 +9,7 @@ pub mod flush;
 pub mod layout;
 mod log_ends;
 mod read;
+mod rehearsal;
 pub mod tail;
 mod topic_tail;
 pub mod wal;
@@ -24,6 +25,7 @@ pub use self::backend::Failure;
 use self::backend::{Backend, Outcome, Work};
 use self::fetched::{Fetched, WithFetched};
 use self::read::View;
+pub use self::rehearsal::Rehearsal;
 use self::tail::{Change, Tail};
 use crate::{FetchId, LogSpan, Read, Store, Ticket, Values};
 

@@ -14,7 +14,7 @@ use super::backend::{Outcome, ReadTable};
 use super::layout::{self, Chunk, ROW, SPANS};
 use super::tail::Tail;
 use super::topic_tail::TopicTail;
-use crate::{LogSpan, Read};
+use crate::{LogSpan, Read, Rehearsal};
 
 pub struct View<'a, T> {
     pub table: &'a T,
@@ -112,6 +112,7 @@ impl<'a, T: ReadTable> View<'a, T> {
                 }
                 Ok(())
             }
+            Read::Rehearsed(work) => Rehearsal::play(self.table, &**work),
         }
     }
 
@@ -123,7 +124,7 @@ impl<'a, T: ReadTable> View<'a, T> {
                 let first = changes.log(log).and_then(|log| log.pieces_after(position).first());
                 first.is_some_and(|piece| tail.chunk(piece).after.position <= position)
             }),
-            Read::Rows { .. } | Read::Logs(_) | Read::Records { .. } => false,
+            Read::Rows { .. } | Read::Logs(_) | Read::Records { .. } | Read::Rehearsed(_) => false,
         }
     }
 

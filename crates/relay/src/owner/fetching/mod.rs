@@ -3,7 +3,9 @@
 //! It is set aside before it has read or decided anything, so it is like a message that took a little longer to come.
 //! Rights, epochs and shards are checked when it goes on. While the store is warm, nothing is set aside.
 
+mod gate;
 mod reads;
+pub mod rehearsals;
 
 use std::collections::VecDeque;
 
@@ -13,6 +15,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{Map, NodeId, Topic, encode};
 
+pub use self::gate::Gate;
 use super::serving::backfill::Due;
 use super::serving::downlinks::LinkNumber;
 use super::serving::waiting_room::is_edit;
@@ -26,7 +29,7 @@ const READ_BYTES: usize = size_of::<Read>() + 96;
 /// With this many reads under way for a class, it starts no more. What queues is then in front of the scheduler,
 /// where it is bounded, takes turns and leaves with its session.
 const MAX_READS: usize = 1024;
-/// A page's read is worth many of a row.
+/// A page's read, or a rehearsal, is worth many of a row.
 const PAGE_READS: usize = 16;
 
 #[derive(Default)]
@@ -99,7 +102,8 @@ impl Fetching {
         kind: Kind,
         reads: Vec<Read>,
     ) -> Option<Place> {
-        let count = reads.len() * if kind == Kind::Page { PAGE_READS } else { 1 };
+        let is_large = |read: &Read| kind == Kind::Page || matches!(read, Read::Rehearsed(_));
+        let count = reads.iter().map(|read| if is_large(read) { PAGE_READS } else { 1 }).sum();
         let has_room = self.bytes < MAX_BYTES && self.reads[kind as usize] < MAX_BYTES / READ_BYTES;
         let fetch = (has_room && count > 0).then(|| shared.store.fetch(reads, kind == Kind::Live));
         let Some(fetch) = fetch.flatten() else {
@@ -183,7 +187,7 @@ impl<S: Store> Owner<S> {
                 _ => (Some(Line::Batches(from)), Kind::Live),
             },
             PeerMessage::Repair(RepairMessage::Pulled { .. }) => (Some(Line::Pulled(from)), Kind::Upkeep),
-            PeerMessage::Repair(_) => (None, Kind::Upkeep),
+            PeerMessage::Repair(_) | PeerMessage::Epoch(_) => (None, Kind::Upkeep),
             PeerMessage::LastSent { .. } => (None, Kind::Live),
             _ => (None, Kind::Question),
         };
@@ -267,8 +271,9 @@ impl<S: Store> Owner<S> {
                     }
                 }
                 Work::Peer(from, message) => {
-                    if !self.is_disk_overflowing && self.shared.cx.peers.get(from).is_some() {
-                        self.handle_fetched_message(from, true, message);
+                    if !self.is_disk_overflowing {
+                        let shares_shards = self.shared.cx.peers.get(from).is_some();
+                        self.handle_fetched_message(from, shares_shards, message);
                     }
                 }
                 Work::Allowances => self.allowances.settle(&mut self.shared),

@@ -3,28 +3,33 @@
 
 use std::cell::RefCell;
 
-use tessellate_storage::{Read, Store, Values};
+use tessellate_storage::{LogSpan, Read, Store, Values};
 use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{EpochPeerMessage, Findings, Report, Subject};
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::{Heads, LogId, Run};
+use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::{DeviceId, GroupId, Topic, TopicKey, encode};
 
-use crate::epochs::Caller;
+use crate::epochs::{Caller, rehearsals};
 use crate::owner::Shared;
 use crate::owner::bucket::ReadLogs;
 use crate::owner::repair::peer_reads::PULL_BYTES;
 use crate::owner::retention::usage::oversized_edits_key;
 use crate::owner::serving::backfill::{Due, read_page};
-use crate::owner::serving::last_sent;
+use crate::owner::serving::{last_sent, own_edits};
+use crate::owner::topics::hash_at;
 use crate::rows::Table;
 
 /// Of a list that a request names. A longer one is refused.
 const MAX_TOPICS: usize = 1024;
 /// Of what anyone may have grown, so that asking again and again keeps no thread busy.
 const MAX_ROWS: usize = 32;
+/// A change looks at all of a group's seats.
+const MAX_SEATS: usize = 4096;
 const LEAST_SHARE_BYTES: usize = 4 << 10;
+const OUTLINED_BYTES: usize = 8 << 10;
 const DIRECTORY_BYTES: usize = 64 << 10;
 
 struct Guess<'a, S> {
@@ -34,7 +39,7 @@ struct Guess<'a, S> {
 
 /// Notes the reads of a page instead of making them.
 #[derive(Default)]
-struct Rehearsal(RefCell<Vec<Read>>);
+struct Noted(RefCell<Vec<Read>>);
 
 impl<S: Store> Shared<S> {
     pub(super) fn reads_for_request(&self, caller: Caller, request: &Request) -> Vec<Read> {
@@ -51,6 +56,10 @@ impl<S: Store> Shared<S> {
                 Request::AskNews { .. } => guess.news(topic),
                 Request::Lookup { .. } => guess.directory(topic),
                 Request::Epoch { group, .. } => guess.epochs(*group),
+                Request::AskFenced { board, after, .. } if self.store.is_cold(Values::Large) => {
+                    guess.topic(topic);
+                    guess.reads.push(own_edits::reads_of_search(*board, caller.device, after));
+                }
                 _ => guess.topic(topic),
             }
             guess.seat(topic, caller.device);
@@ -62,7 +71,10 @@ impl<S: Store> Shared<S> {
         let mut guess = Guess { shared: self, reads: Vec::new() };
         match message {
             PeerMessage::Batch(instalment) => {
-                instalment.entries.iter().for_each(|entry| guess.append(entry.topic))
+                instalment.entries.iter().for_each(|entry| guess.append(entry.topic));
+                if instalment.seal.as_ref().is_some_and(|seal| seal.is_outline) {
+                    instalment.entries.iter().for_each(|entry| guess.outlined(entry.topic, &entry.run));
+                }
             }
             PeerMessage::AskWitness { topic, asker, .. } => guess.witness(*topic, asker.pace == Pace::Lazy),
             PeerMessage::AskNews { groups, .. } => {
@@ -78,11 +90,16 @@ impl<S: Store> Shared<S> {
                 guess.row(Table::LastSent, &last_sent::id(*board, *device));
             }
             PeerMessage::Repair(RepairMessage::Changes(changes)) => {
-                changes.holdings.iter().for_each(|holding| guess.topic(holding.topic))
+                changes.holdings.iter().for_each(|holding| guess.holding(holding))
             }
             PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
                 pages.iter().take(MAX_TOPICS).for_each(|page| guess.append(page.holding.topic))
             }
+            PeerMessage::Repair(RepairMessage::AskDates(boards)) => boards
+                .iter()
+                .take(MAX_TOPICS)
+                .for_each(|board| guess.row(Table::Boards, &Topic::Board(*board).key())),
+            PeerMessage::Epoch(message) if self.store.is_cold(Values::Large) => guess.recovery(message),
             _ => {}
         }
         guess.reads
@@ -95,6 +112,9 @@ impl<S: Store> Shared<S> {
             (2 * PULL_BYTES / cursors.len().max(1)).clamp(LEAST_SHARE_BYTES, PULL_BYTES + LEAST_SHARE_BYTES);
         for (topic, cursor) in cursors.iter().take(MAX_TOPICS).filter(|_| self.store.is_cold(Values::Large)) {
             guess.topic(*topic);
+            if let Topic::Intents(group) = topic {
+                guess.row(Table::Cuts, &group.0);
+            }
             if let Topic::Board(board) = topic {
                 [Table::Snapshots, Table::Proposed]
                     .into_iter()
@@ -104,9 +124,9 @@ impl<S: Store> Shared<S> {
                 guess.reads.push(Read::Records { topic: *topic, cursor: cursor.clone(), max_bytes });
                 continue;
             };
-            let rehearsal = Rehearsal::default();
-            read_page(&rehearsal, topic, &state.logs, cursor, max_bytes);
-            guess.reads.extend(rehearsal.0.into_inner());
+            let noted = Noted::default();
+            read_page(&noted, topic, &state.logs, cursor, max_bytes);
+            guess.reads.extend(noted.0.into_inner());
         }
         guess.reads
     }
@@ -122,14 +142,14 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn reads_for_page(&self, due: &Due) -> Vec<Read> {
-        let rehearsal = Rehearsal::default();
+        let noted = Noted::default();
         if self.store.is_cold(Values::Large)
             && !due.has_waited_for_disk
             && let Some(state) = self.logs.get(&due.fetch.topic)
         {
-            due.fetch.read(&rehearsal, &state.logs);
+            due.fetch.read(&noted, &state.logs);
         }
-        rehearsal.0.into_inner()
+        noted.0.into_inner()
     }
 }
 
@@ -246,10 +266,90 @@ impl<S: Store> Guess<'_, S> {
     /// An intent reaches every relay well before the votes on it do.
     fn epochs(&mut self, group: GroupId) {
         if self.shared.store.is_cold(Values::Large) && !self.shared.epochs.is_busy(group) {
-            self.topic(Topic::of_group(group));
             use Table::*;
-            let tables = [Acceptors, Assents, Attention, Rosters, Observers, Horizons, Scarce];
-            self.reads.extend(tables.map(|table| Read::Row(table.key(&group.0))));
+            self.append(Topic::of_group(group));
+            self.reads.push(Read::rehearsed(move |store| rehearsals::change(store, group)));
+            for table in [Attention, Scarce, Withheld, Forks, Cuts, Joins, Embargoes, Removals, Kept] {
+                self.row(table, &group.0);
+            }
+            let topics =
+                [Topic::of_group(group), Topic::Intents(group), Topic::Lifts(group), Topic::Group(group)];
+            let is_cold = self.is_cold();
+            self.reads.extend(topics.into_iter().filter(|_| is_cold).map(Read::Logs));
+            [Intents, Losses, Resets, LastSent, Authors, Edited]
+                .into_iter()
+                .for_each(|table| self.rows(table, group));
+            self.rows_from(Seats, &group.0, &group.0, MAX_SEATS);
+            // There are none unless a relay is away.
+            self.rows_from(Pledges, &[], &[], MAX_ROWS);
+        }
+    }
+
+    /// The questions and pages of a node that catches up. Ballots never wait.
+    fn recovery(&mut self, message: &EpochPeerMessage) {
+        use EpochPeerMessage::{AskKept, Fetch, Holds, Kept, Recover};
+        match *message {
+            Recover { subject: Subject::From(from), .. }
+            | AskKept(Subject::From(from))
+            | EpochPeerMessage::Report(Report { findings: Findings::Page { from, .. }, .. })
+            | Kept { findings: Findings::Page { from, .. }, .. } => {
+                self.rows_from(Table::Acceptors, &from.0, &[], rehearsals::PAGE_GROUPS + 1);
+                self.rows_from(Table::Assents, &from.0, &[], MAX_ROWS);
+            }
+            Recover { subject: Subject::Group(group), .. }
+            | AskKept(Subject::Group(group))
+            | Holds { group, .. }
+                if !self.shared.epochs.is_busy(group) =>
+            {
+                use Table::{Acceptors, Assents, Attention, Scarce, Standing, Withheld};
+                self.reads.push(Read::rehearsed(move |store| rehearsals::history(store, group, u64::MAX)));
+                [Standing, Acceptors, Assents, Attention, Scarce, Withheld]
+                    .into_iter()
+                    .for_each(|it| self.row(it, &group.0))
+            }
+            Fetch { group, from } if !self.shared.epochs.is_busy(group) => {
+                self.topic(Topic::of_group(group));
+                self.reads.push(Read::rehearsed(move |store| rehearsals::history(store, group, from)));
+            }
+            _ => {}
+        }
+    }
+
+    /// An outline is compared with the records here.
+    fn outlined(&mut self, topic: Topic, &Run { log, after, .. }: &Run) {
+        let may_be_here =
+            self.shared.logs.get(&topic).is_none_or(|state| after.position < state.head(log).position);
+        if may_be_here && self.shared.store.is_cold(Values::Large) {
+            self.reads.push(Read::Run { topic, log, position: after.position, max_bytes: OUTLINED_BYTES });
+        }
+    }
+
+    /// A peer's heads are compared with the hashes here.
+    fn holding(&mut self, Holding { topic, heads, .. }: &Holding) {
+        let topic = *topic;
+        self.topic(topic);
+        let is_behind = |logs: &[LogSpan], (log, head): &(LogId, Head)| {
+            logs.iter().any(|span| span.log == *log && head.position < span.head.position)
+        };
+        match self.shared.logs.get(&topic) {
+            Some(state) if self.shared.store.is_cold(Values::Large) => {
+                let behind = heads.iter().take(MAX_ROWS).filter(|head| is_behind(&state.logs, head));
+                self.reads.extend(behind.map(|&(log, head)| Read::Run {
+                    topic,
+                    log,
+                    position: head.position,
+                    max_bytes: 1,
+                }));
+            }
+            None if self.is_cold() => {
+                let heads = heads.clone();
+                self.reads.push(Read::rehearsed(move |store| {
+                    for span in store.logs(&topic) {
+                        hash_at(store, &topic, &span, head_of(&heads, span.log).position);
+                    }
+                }));
+            }
+            _ => {}
         }
     }
 
@@ -260,10 +360,13 @@ impl<S: Store> Guess<'_, S> {
     }
 
     fn rows(&mut self, table: Table, group: GroupId) {
+        self.rows_from(table, &group.0, &group.0, MAX_ROWS);
+    }
+
+    fn rows_from(&mut self, table: Table, first: &[u8], prefix: &[u8], limit: usize) {
         if self.is_cold() {
-            let first = table.key(&group.0);
-            let end = [&first[..], &[u8::MAX; TopicKey::MAX_BYTES]].concat();
-            self.reads.push(Read::Rows { keys: first..end, limit: MAX_ROWS });
+            let end = [&table.key(prefix)[..], &[u8::MAX; TopicKey::MAX_BYTES]].concat();
+            self.reads.push(Read::Rows { keys: table.key(first)..end, limit });
         }
     }
 
@@ -272,7 +375,7 @@ impl<S: Store> Guess<'_, S> {
     }
 }
 
-impl ReadLogs for Rehearsal {
+impl ReadLogs for Noted {
     fn read_log(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {
         self.0.borrow_mut().push(Read::Run { topic: *topic, log, position, max_bytes });
         None

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store, Values};
 use tessellate_wire::news::NewsMark;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Fill, Mark, RepairMessage};
@@ -63,9 +63,20 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// The topics that it is about to look at, the first time that it is asked for them.
-    pub fn take_unfetched(&mut self) -> &[Topic] {
-        if std::mem::replace(&mut self.is_todo_fetched, true) { &[] } else { &self.todo }
+    /// Those of the topics that it is about to look at and of the list after them, the first time that it is asked.
+    pub fn take_reads(&mut self, shared: &Shared<impl Store>) -> Vec<Read> {
+        if std::mem::replace(&mut self.is_todo_fetched, true) || !shared.store.is_cold(Values::Small) {
+            return Vec::new();
+        }
+        let (mut reads, next) = (shared.reads_for_listing(&self.todo), &self.changes.next);
+        reads.push(match next.listing_from.as_ref().and_then(|from| listed_from(from, &self.unfollowed)) {
+            Some((from, end_shard)) => Read::rehearsed(move |store| {
+                Table::Standing.scan_from(store, &from[..from.len().min(32)], ROW_TOPICS + 2);
+                store.topics_before(&from, end_shard, ROW_TOPICS + 1);
+            }),
+            None => Read::Row(Table::Changes.key(&next.sequence.to_be_bytes())),
+        });
+        reads
     }
 }
 
@@ -291,12 +302,14 @@ impl Feed {
     }
 }
 
+/// A peer chose this key, and the disk panics on a very long one.
+fn listed_from(from: &[u8], shards: &Shards) -> Option<(Vec<u8>, u16)> {
+    shards.scan_from(&from[..from.len().min(TopicKey::MAX_BYTES)])
+}
+
 /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
 fn list_all(shared: &mut Shared<impl Store>, from: &[u8], shards: &Shards) -> (Vec<Topic>, Option<Vec<u8>>) {
-    // A peer chose this key, and the disk panics on a very long one.
-    let Some((from, end_shard)) = shards.scan_from(&from[..from.len().min(TopicKey::MAX_BYTES)]) else {
-        return (Vec::new(), None);
-    };
+    let Some((from, end_shard)) = listed_from(from, shards) else { return (Vec::new(), None) };
     let from = &from[..];
     let group_from = &from[..from.len().min(32)];
     let groups = shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store, Values};
 use tessellate_wire::epoch::{Certificate, EpochPeerMessage};
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
@@ -13,7 +13,9 @@ use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
 use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shards, Time, Topic, decode, encode};
 
+use crate::owner::fetching::rehearsals;
 use crate::owner::replication::pledges::copying::{self, Pledged};
+use crate::owner::replication::pledges::reads_of_review;
 use crate::owner::retention::snapshot_list::Snapshots;
 use crate::owner::serving::last_sent::LastSent;
 use crate::owner::timers::REPAIR_TIMEOUT;
@@ -45,6 +47,7 @@ enum Note {
     LastSent(Vec<u8>, LastSent),
 }
 
+#[derive(Clone)]
 pub struct Question {
     pub id: u64,
     pub shards: Shards,
@@ -200,7 +203,11 @@ pub fn answer(
                         page.add(bytes, pledged.map(Note::Pledged));
                         Some(NotePlace::Pledges { numbers, row })
                     }
-                    None => is_heir.then(|| NotePlace::Boards(first_key(&shards))),
+                    None => {
+                        // The next page's reads are fetched by themselves.
+                        page.reads += if shared.store.is_cold(Values::Large) { PAGE_READS } else { 0 };
+                        is_heir.then(|| NotePlace::Boards(first_key(&shards)))
+                    }
                 }
             }
             _ if !is_heir => None,
@@ -212,6 +219,29 @@ pub fn answer(
     let answer = RepairMessage::Notes { id, notes: Records(page.notes.into()), next };
     shared.cx.send(to, Lane::Bulk, &PeerMessage::Repair(answer));
     cost
+}
+
+pub fn reads_of_answer(question: Question) -> Read {
+    if let NotePlace::Pledges { numbers, .. } = question.place {
+        return reads_of_review(numbers);
+    }
+    Read::rehearsed(move |store| {
+        let (shards, mut page) = (&question.shards, Page::default());
+        let mut next = match &question.place {
+            NotePlace::Boards(key) => {
+                let topics =
+                    shards.scan_from(key).map(|(from, end)| store.topics_before(&from, end, PAGE_READS + 1));
+                topics.iter().flatten().for_each(|topic| rehearsals::topic(store, *topic));
+                page.reads = topics.map_or(0, |topics| topics.len());
+                Some(TABLES[0].key(&first_key(shards)))
+            }
+            NotePlace::Rows(key) => Some(key.clone()),
+            NotePlace::Pledges { .. } => None,
+        };
+        while let Some(key) = next.take_if(|_| !page.is_full()) {
+            next = read_row(store, shards, &key, &mut page);
+        }
+    })
 }
 
 fn first_key(shards: &Shards) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessellate_storage::{FetchId, LogSpan, Store};
+use tessellate_storage::{FetchId, LogSpan, Store, Values};
 use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::log::{Head, Heads, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
@@ -39,7 +39,7 @@ enum Read {
     Pull(Pull),
     Changes { ask: AskChanges, fill: Fill },
     Listing(Box<Listing>),
-    Notes(notes::Question),
+    Notes { question: notes::Question, is_fetched: bool },
 }
 
 #[derive(Default)]
@@ -126,7 +126,7 @@ impl PeerReads {
 
     pub fn queue_notes(&mut self, from: NodeId, question: notes::Question) {
         self.queues[3].retain(|(peer, _)| *peer != from);
-        self.queues[3].push_back((from, Read::Notes(question)));
+        self.queues[3].push_back((from, Read::Notes { question, is_fetched: false }));
     }
 
     /// The queues take turns, so that none can starve another.
@@ -158,7 +158,7 @@ impl PeerReads {
                     Read::Listing(listing) => {
                         feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
                     }
-                    Read::Notes(question) => {
+                    Read::Notes { question, .. } => {
                         spent += notes::answer(shared, peer, question);
                         None
                     }
@@ -185,7 +185,11 @@ impl Read {
                 pull.is_fetched = true;
                 shared.reads_for_pull(pull.cursors.as_slice())
             }
-            Read::Listing(listing) => shared.reads_for_listing(listing.take_unfetched()),
+            Read::Listing(listing) => listing.take_reads(shared),
+            Read::Notes { question, is_fetched } if !*is_fetched && shared.store.is_cold(Values::Large) => {
+                *is_fetched = true;
+                vec![notes::reads_of_answer(question.clone())]
+            }
             _ => return None,
         };
         fetching.start_for_repair(shared, reads)

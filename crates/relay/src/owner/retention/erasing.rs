@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Rehearsal, Store, Values};
 use tessellate_wire::{BoardId, GroupId, Topic};
 
+use crate::owner::fetching::{Fetching, Gate, rehearsals};
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
@@ -13,11 +14,11 @@ const TOPICS_PER_STEP: usize = 1024;
 const TOPICS_AT_ONCE: usize = 64;
 
 /// The groups that have topics left, each with the next of them. They take turns.
-pub struct Erasing(VecDeque<Topic>);
+pub struct Erasing(VecDeque<Topic>, Gate);
 
 impl Erasing {
     pub fn open(store: &impl Store) -> Erasing {
-        Erasing(Table::Erasing.values(store).into_iter().map(Topic::of_group).collect())
+        Erasing(Table::Erasing.values(store).into_iter().map(Topic::of_group).collect(), Gate::default())
     }
 
     pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
@@ -26,14 +27,32 @@ impl Erasing {
         Table::Boards.delete(&mut shared.store, &group.0);
         erase_rows(shared, group.first_board());
         shared.logs.remove_unstored_blobs(group);
-        if let Some(next) = erase_from(shared, Topic::of_group(group), TOPICS_AT_ONCE) {
+        let first = Topic::of_group(group);
+        let next = if shared.store.is_cold(Values::Small) {
+            Some(first)
+        } else {
+            erase_from(shared, first, TOPICS_AT_ONCE)
+        };
+        if let Some(next) = next {
             Table::Erasing.put(&mut shared.store, &group.0, &group);
             self.0.push_back(next);
         }
     }
 
-    pub fn step(&mut self, shared: &mut Shared<impl Store>) {
-        let Some(first) = self.0.pop_front() else { return };
+    pub fn step(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) {
+        let Some(&first) = self.0.front() else { return };
+        let rehearse = move |store: &mut Rehearsal| {
+            for topic in topics_from(store, first, TOPICS_PER_STEP + 1) {
+                match topic {
+                    Topic::Board(board) => _ = rehearsals::retention(store, board),
+                    _ => rehearsals::erasure(store, topic),
+                }
+            }
+        };
+        if self.1.pass(shared, fetching, (), |_| vec![Read::rehearsed(rehearse)]).is_none() {
+            return;
+        }
+        self.0.pop_front();
         match erase_from(shared, first, TOPICS_PER_STEP) {
             Some(next) => self.0.push_back(next),
             None => {
@@ -45,9 +64,7 @@ impl Erasing {
 
 /// Returns the group's next topic, if it has more.
 fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Option<Topic> {
-    let end = [&first.group()?.0[..], &[u8::MAX]].concat();
-    let topics = shared.store.topics_in(&first.key()[..]..&end[..], count + 1).into_iter();
-    let mut topics = topics.filter(|topic| topic.group() == first.group());
+    let mut topics = topics_from(&shared.store, first, count + 1).into_iter();
     let mut last_board = None;
     for topic in topics.by_ref().take(count) {
         shared.erase(topic);
@@ -57,6 +74,13 @@ fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Op
         }
     }
     topics.next()
+}
+
+fn topics_from(store: &impl Store, first: Topic, count: usize) -> Vec<Topic> {
+    let Some(group) = first.group() else { return Vec::new() };
+    let mut topics = store.topics_in(&first.key()[..]..&[&group.0[..], &[u8::MAX]].concat()[..], count);
+    topics.retain(|topic| topic.group() == Some(group));
+    topics
 }
 
 pub(super) fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {

@@ -2,9 +2,10 @@
 //! budget for all that. The queue is on the disk, since most boards that were used yesterday are in it.
 
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Rehearsal, Store};
 use tessellate_wire::{BoardId, Topic};
 
+use crate::owner::fetching::{Fetching, Gate, rehearsals};
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
 
@@ -19,6 +20,8 @@ pub struct Erasures {
     first_s: u64,
     /// What the disk has free beyond what the node tries to keep so, once that is known.
     spare_bytes: Option<u64>,
+    /// With the date until which it erases.
+    gate: Gate<u64>,
 }
 
 /// It outlasts its board's rows when their shard leaves, and so takes their bytes off the budget in time.
@@ -54,18 +57,23 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    pub(in crate::owner) fn tend_erasures(&mut self) {
+    pub(in crate::owner) fn tend_erasures(&mut self, fetching: &mut Fetching) {
         let Some(until_s) = self.erasable_until_s().map(|until_s| until_s.min(u64::MAX - 1)) else { return };
         if self.erasures.first_s > until_s {
             return;
         }
-        let rows =
-            Table::Erasures.scan_from(&self.store, &self.erasures.first_s.to_be_bytes(), BOARDS_PER_TICK + 1);
-        let mut entries = rows.iter().map(|(_, row)| parse::<Entry>(row)).peekable();
-        let due: Vec<Entry> = std::iter::from_fn(|| entries.next_if(|entry| entry.since_s <= until_s))
-            .take(BOARDS_PER_TICK)
-            .collect();
-        self.erasures.first_s = entries.next().map_or(u64::MAX, |entry| entry.since_s);
+        let (first_s, mut gate) = (self.erasures.first_s, std::mem::take(&mut self.erasures.gate));
+        let rehearse = move |store: &mut Rehearsal| {
+            due(store, first_s, until_s)
+                .0
+                .iter()
+                .for_each(|entry| _ = rehearsals::retention(store, entry.board))
+        };
+        let fetched_until_s = gate.pass(self, fetching, until_s, |_| vec![Read::rehearsed(rehearse)]);
+        self.erasures.gate = gate;
+        let Some(fetched_until_s) = fetched_until_s else { return };
+        let (due, next_s) = due(&self.store, first_s, until_s.min(fetched_until_s));
+        self.erasures.first_s = next_s;
         for Entry { since_s, board, .. } in due {
             self.withdraw_erasure(board, since_s);
             self.erase_due(board);
@@ -95,6 +103,14 @@ impl<S: Store> Shared<S> {
     }
 }
 
-fn id(board: BoardId, since_s: u64) -> Vec<u8> {
+/// Also returns the date of the next entry.
+fn due(store: &impl Store, first_s: u64, until_s: u64) -> (Vec<Entry>, u64) {
+    let rows = Table::Erasures.scan_from(store, &first_s.to_be_bytes(), BOARDS_PER_TICK + 1);
+    let mut entries = rows.iter().map(|(_, row)| parse::<Entry>(row)).peekable();
+    let due = std::iter::from_fn(|| entries.next_if(|entry| entry.since_s <= until_s));
+    (due.take(BOARDS_PER_TICK).collect(), entries.next().map_or(u64::MAX, |entry| entry.since_s))
+}
+
+pub fn id(board: BoardId, since_s: u64) -> Vec<u8> {
     [&since_s.to_be_bytes()[..], &Topic::Board(board).key()].concat()
 }

@@ -20,7 +20,7 @@ pub mod purging;
 pub mod quota;
 pub mod reserve;
 pub mod reserve_share;
-mod retained;
+pub mod retained;
 pub mod retired_logs;
 mod samples;
 pub mod shedding;

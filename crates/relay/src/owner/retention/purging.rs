@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store, Values};
 use tessellate_wire::{BlobId, BoardId, Refusal, Topic};
 
 use super::erasing::erase_rows;
+use crate::owner::fetching::{Fetching, Gate, rehearsals};
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
 
@@ -16,11 +17,12 @@ const TOPICS_AT_ONCE: usize = 64;
 pub struct Purging {
     /// Whether the table may have rows. Those of an earlier run may be left.
     has_more: bool,
+    gate: Gate,
 }
 
 impl Purging {
     pub fn open() -> Purging {
-        Purging { has_more: true }
+        Purging { has_more: true, gate: Gate::default() }
     }
 
     /// The boards are of one group.
@@ -28,15 +30,33 @@ impl Purging {
         let Some(first) = boards.first() else { return };
         boards.iter().for_each(|board| shared.if_cached(&Topic::Board(*board), |it| it.is_released = true));
         shared.logs.remove_unstored_blobs(first.group);
-        self.has_more |= !erase_boards(shared, boards, TOPICS_AT_ONCE);
+        self.has_more |= shared.store.is_cold(Values::Small) || !erase_boards(shared, boards, TOPICS_AT_ONCE);
     }
 
-    pub fn step(&mut self, shared: &mut Shared<impl Store>) {
-        if self.has_more {
-            let rows = Table::Purging.scan_from(&shared.store, &[], TOPICS_PER_STEP);
-            erase_boards(shared, &Vec::from_iter(rows.iter().map(|(_, row)| parse(row))), TOPICS_PER_STEP);
-            self.has_more = !rows.is_empty();
+    pub fn step(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) {
+        // The newest rows are not in the table yet, where another thread could find them.
+        let boards = if self.has_more {
+            Table::Purging.scan_from(&shared.store, &[], TOPICS_PER_STEP)
+        } else {
+            Vec::new()
+        };
+        let boards: Vec<BoardId> = boards.iter().map(|(_, row)| parse(row)).collect();
+        self.has_more = !boards.is_empty();
+        let share = TOPICS_PER_STEP / boards.len().max(1);
+        let rehearse = |&board| Read::rehearsed(move |store| rehearse_purge(store, board, share));
+        if self.gate.pass(shared, fetching, (), |_| boards.iter().map(rehearse).collect()).is_some() {
+            erase_boards(shared, &boards, TOPICS_PER_STEP);
         }
+    }
+}
+
+fn rehearse_purge(store: &impl Store, board: BoardId, most_blobs: usize) {
+    rehearsals::retention(store, board);
+    for span in BlobId::SPANS {
+        Listing::default()
+            .blobs(store, board, span)
+            .take(most_blobs)
+            .for_each(|blob| rehearsals::erasure(store, blob));
     }
 }
 

@@ -34,7 +34,7 @@ pub struct Retention {
     /// Where the search for the blobs of erased trims goes on.
     sweep_from: Option<BlobId>,
     /// Its place among the [erasures](super::erasures).
-    queued_s: Option<u64>,
+    pub queued_s: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

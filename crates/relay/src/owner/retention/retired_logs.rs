@@ -104,3 +104,20 @@ impl<S: Store> Shared<S> {
         parts.into_iter().map(|(author, parts)| (author, parts.into_values().flatten().collect()))
     }
 }
+
+/// Makes the reads of [`Shared::read_lists`] for the board's standing snapshots.
+pub fn rehearse_lists(store: &impl Store, board: BoardId) {
+    let snapshots: super::snapshot_list::Snapshots =
+        crate::rows::Table::Snapshots.get(store, &board.to_bytes()).unwrap_or_default();
+    for topic in snapshots.standing().map(|snapshot| Topic::Blob(board, snapshot.notice.blob)) {
+        for span in store.logs(&topic) {
+            let mut runs = (0..MAX_RECORDS).map_while(|position| store.read(&topic, span.log, position, 1));
+            runs.all(|run| {
+                run.records
+                    .iter()
+                    .filter_map(tessellate_wire::record::Header::of)
+                    .all(|header| header.kind == Kind::Retired)
+            });
+        }
+    }
+}

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store};
 use tessellate_wire::{NodeId, Shard, Shards};
 
 use crate::epochs::seatings;
+use crate::owner::Shared;
+use crate::owner::fetching::{Fetching, Gate};
 use crate::owner::rows::Table;
 use crate::rows::parse;
 
@@ -16,7 +18,7 @@ const BYTES_PER_WORK: usize = 16 << 10;
 /// A scan reads its rows, and one may have megabytes.
 const PAGE: usize = 8;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Shedding {
     /// Handed over, and not owned since.
     #[serde(with = "tessellate_wire::shards::as_ranges")]
@@ -30,7 +32,7 @@ pub struct Shedding {
 }
 
 /// Within the first shard: the place in [`Table::by_shard`], after which come the topics, and the last id erased.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Cursor {
     table: usize,
     id: Vec<u8>,
@@ -64,10 +66,18 @@ impl Shedding {
         self.save(store);
     }
 
-    pub fn tick(&mut self, store: &mut impl Store) {
-        if self.first().is_none() && self.seatings_from.is_none() {
-            return;
+    pub fn tick(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching, gate: &mut Gate) {
+        let reads = |_: &_| {
+            let copy = self.clone();
+            vec![Read::rehearsed(move |store| copy.clone().step(store))]
+        };
+        let has_work = self.first().is_some() || self.seatings_from.is_some();
+        if has_work && gate.pass(shared, fetching, (), reads).is_some() {
+            self.step(&mut shared.store);
         }
+    }
+
+    fn step(&mut self, store: &mut impl Store) {
         let mut work = 0;
         while let Some(shard) = self.first().filter(|_| work < WORK_PER_TICK) {
             work += self.erase_page(store, shard);

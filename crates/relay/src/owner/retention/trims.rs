@@ -3,14 +3,18 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tessellate_storage::{LogSpan, Store};
+use tessellate_storage::{LogSpan, Read, Store, Values};
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, LogId, covers_base, records_under};
+use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{BlobId, BoardId, Shards, Time, Topic};
 
 use super::retained::Dropped;
+use super::retired_logs::rehearse_lists;
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshot_questions::SnapshotQuestions;
+use super::usage::MEASURED_BYTES;
+use crate::owner::fetching::{Fetching, Gate, rehearsals};
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
@@ -20,12 +24,13 @@ const TRIMS_PER_TICK: usize = 16;
 
 /// Confirmed snapshots, with when this node learned of each.
 #[derive(Default)]
-pub struct Trims(VecDeque<(Time, BoardId, BlobId)>);
+pub struct Trims(VecDeque<(Time, BoardId, BlobId)>, Gate<usize>);
 
 impl Trims {
     /// Grace periods start again after a restart.
     pub fn open(store: &impl Store, now: Time) -> Trims {
-        Trims(Table::Trims.values(store).into_iter().map(|(board, blob)| (now, board, blob)).collect())
+        let waiting = Table::Trims.values(store).into_iter().map(|(board, blob)| (now, board, blob));
+        Trims(waiting.collect(), Gate::default())
     }
 
     pub fn resume(&mut self, store: &impl Store, shards: &Shards, now: Time) {
@@ -45,17 +50,26 @@ impl Trims {
     pub fn tick(
         &mut self,
         shared: &mut Shared<impl Store>,
+        fetching: &mut Fetching,
         follower: &Follower,
         questions: &mut SnapshotQuestions,
     ) {
         let grace = Duration::from_secs(shared.cx.limits.trim_grace_s);
         // A trim is dated, and one wrong clock must not hasten its erasure.
         let count = if shared.erasable_until_s().is_some() { TRIMS_PER_TICK } else { 0 };
-        for _ in 0..count {
-            let is_due = |(learned, ..): &mut (Time, BoardId, BlobId)| {
-                shared.cx.now() - *learned >= grace && follower.has_caught_up_since(*learned)
+        let now = shared.cx.now();
+        let is_due = |learned: Time| now - learned >= grace && follower.has_caught_up_since(learned);
+        let due = self.0.iter().take(count).take_while(|(learned, ..)| is_due(*learned));
+        let now_s = shared.cx.calendar.clock().unix_s;
+        let rehearse = |&(_, board, _)| Read::rehearsed(move |store| rehearse_trim(store, board, now_s));
+        let fetched = self.1.pass(shared, fetching, due.clone().count(), |_| due.map(rehearse).collect());
+        // A snapshot may bring those that it replaces.
+        for _ in 0..fetched
+            .map_or(0, |due| if shared.store.is_cold(Values::Large) { due.min(count) } else { count })
+        {
+            let Some((learned, board, blob)) = self.0.pop_front_if(|(learned, ..)| is_due(*learned)) else {
+                break;
             };
-            let Some((learned, board, blob)) = self.0.pop_front_if(is_due) else { break };
             // A keeper catches up with nobody for what it keeps. The row stays in case the shard comes back.
             if !shared.cx.owns(board.shard()) {
                 continue;
@@ -73,6 +87,23 @@ impl Trims {
             }
         }
     }
+}
+
+fn rehearse_trim(store: &impl Store, board: BoardId, now_s: u64) {
+    // Its place among the erasures lies after the last.
+    Table::Erasures.scan_from(store, &now_s.to_be_bytes(), TRIMS_PER_TICK);
+    let (topic, snapshots) = (Topic::Board(board), rehearsals::retention(store, board));
+    for SnapshotNotice { blob, releases, .. } in snapshots.0.iter().map(|snapshot| &snapshot.notice) {
+        releases.iter().chain([blob]).for_each(|blob| rehearsals::erasure(store, Topic::Blob(board, *blob)));
+    }
+    for snapshot in snapshots.0.iter().filter(|snapshot| snapshot.is_confirmed) {
+        let mut room = MEASURED_BYTES;
+        for span in store.logs(&topic) {
+            let run = store.read(&topic, span.log, snapshot.head_of(span.log).position, room);
+            room = room.saturating_sub(run.map_or(0, |run| run.records.0.len()));
+        }
+    }
+    rehearse_lists(store, board);
 }
 
 /// The oldest that this snapshot replaces and that waits too, or else this one. A node that is being filled hears of

@@ -15,7 +15,7 @@ pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
 /// Less than this is not worth a write when a topic leaves the cache.
 pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
 /// A trim reads at most this much of what it leaves.
-const MEASURED_BYTES: usize = 1 << 20;
+pub const MEASURED_BYTES: usize = 1 << 20;
 
 /// A board's edits that have come as blobs since a snapshot was last begun.
 #[derive(Default, Serialize, Deserialize)]

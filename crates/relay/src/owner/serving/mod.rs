@@ -14,7 +14,7 @@ pub mod last_sent;
 pub mod listings;
 pub mod lookup;
 mod news;
-mod own_edits;
+pub mod own_edits;
 mod pacing;
 mod presence;
 mod proofs;

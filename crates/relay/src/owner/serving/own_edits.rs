@@ -3,7 +3,7 @@
 //! It cannot read the board, and may lack receipts that were lost or went to a copy of it. Each sealing differs, so it
 //! names its edits by their numbers, and the logs are searched.
 
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Read, Store, Values};
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::fenced::Fenced;
@@ -11,18 +11,31 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::{LogId, Records};
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::tally::key_of;
-use tessellate_wire::{BoardId, DeviceId, Map, Refusal, StreamId, Topic};
+use tessellate_wire::{BoardId, DeviceId, Map, Refusal, StreamId, Topic, encode};
 
 use crate::epochs::{Access, Caller};
 use crate::owner::Shared;
+use crate::owner::retention::retired_logs::rehearse_lists;
+use crate::rows::Table;
 
 const MAX_STREAMS: usize = 4096;
 /// For one page, and each log has its share. Snapshots keep nearly all boards far smaller.
 const SEARCHED_BYTES: usize = 16 << 20;
+/// What is fetched for a page waits in memory.
+const COLD_BYTES: usize = 1 << 20;
 const SEARCHED_RECORDS: usize = 100_000;
 const READ_BYTES: usize = 64 << 10;
 /// With the digests, the answer then fits a frame.
 const RETURNED_BYTES: usize = 2 << 20;
+
+struct Search {
+    board: BoardId,
+    author: DeviceId,
+    from: Map<StreamId, u64>,
+    covers_all: bool,
+    after: Map<LogId, u64>,
+    max_bytes: usize,
+}
 
 impl<S: Store> Shared<S> {
     pub(super) fn show_fenced(
@@ -46,8 +59,13 @@ impl<S: Store> Shared<S> {
             self.audiences.links.check_room(caller.session)?;
             let keys = from.iter().map(|(stream, _)| key_of(caller.device, *stream)).collect();
             let (from, after) = (from.into_iter().collect(), after.iter().copied().collect());
-            fenced = self.search(board, caller.device, &from, covers_all, &after);
-            fenced.tallied = self.prove_tallied(board, &keys);
+            let max_bytes = if self.store.is_cold(Values::Large) { COLD_BYTES } else { SEARCHED_BYTES };
+            let search = Search { board, author: caller.device, from, covers_all, after, max_bytes };
+            let logs = self.topic(&Topic::Board(board)).logs.to_vec();
+            let (found, bytes) = search.run(&self.store, logs);
+            self.heavy_reads.count(board.group.0, bytes);
+            self.cx.scheduler.charge_unqueued(bytes);
+            fenced = Fenced { tallied: self.prove_tallied(board, &keys), ..found };
             let mut is_in_time = |epoch: u64| self.wrote_in(board, caller.device, epoch.saturating_sub(1));
             fenced.fences.sort_by_key(|fence| std::cmp::Reverse(fence.statement.epoch));
             let late = fenced.fences.partition_point(|fence| !is_in_time(fence.statement.epoch));
@@ -62,15 +80,24 @@ impl<S: Store> Shared<S> {
     fn wrote_in(&mut self, board: BoardId, device: DeviceId, epoch: u64) -> bool {
         self.with_epochs(|epochs, host| epochs.has_lost_right_since(host, board.group, device, epoch))
     }
+}
 
-    fn search(
-        &mut self,
-        board: BoardId,
-        author: DeviceId,
-        from: &Map<StreamId, u64>,
-        covers_all: bool,
-        after: &Map<LogId, u64>,
-    ) -> Fenced {
+/// What a cold store's answer to the device reads.
+pub fn reads_of_search(board: BoardId, author: DeviceId, after: &[(LogId, u64)]) -> Read {
+    let (from, after) = (Map::default(), after.iter().copied().collect());
+    let search = Search { board, author, from, covers_all: false, after, max_bytes: COLD_BYTES };
+    Read::rehearsed(move |store| {
+        if store.get(&Table::Losses.key(&[&board.group.0[..], &encode(&author)].concat())).is_some() {
+            search.run(store, store.logs(&Topic::Board(board)));
+            rehearse_lists(store, board);
+        }
+    })
+}
+
+impl Search {
+    /// Also returns the bytes that it has read.
+    fn run(&self, store: &impl Store, mut logs: Vec<LogSpan>) -> (Fenced, usize) {
+        let &Search { board, author, ref from, covers_all, ref after, max_bytes } = self;
         let is_wanted = |Authored { header, body, .. }: &Authored| {
             let end =
                 || decode_first::<u64>(body).map_or(0, |(count, _)| header.sequence.saturating_add(count));
@@ -78,13 +105,12 @@ impl<S: Store> Shared<S> {
                 && from.get(&header.stream).is_some_and(|first| *first < end())
         };
         let (topic, mut found, mut own) = (Topic::Board(board), Fenced::default(), Vec::new());
-        let mut logs = self.topic(&topic).logs.clone();
         logs.retain(|span| after.is_empty() || after.contains_key(&span.log));
         logs.sort_by_key(|span| span.head.position - span.base.position);
         let (mut bytes, mut count) = (0, 0);
         for (index, span) in logs.iter().enumerate() {
             let share = |used: usize, most: usize| used + most.saturating_sub(used) / (logs.len() - index);
-            let (most_bytes, most_records) = (share(bytes, SEARCHED_BYTES), share(count, SEARCHED_RECORDS));
+            let (most_bytes, most_records) = (share(bytes, max_bytes), share(count, SEARCHED_RECORDS));
             let searched = after.get(&span.log).copied().unwrap_or(0);
             let (mut position, mut chain) = (span.base.position.max(searched), None);
             while position < span.head.position {
@@ -92,7 +118,7 @@ impl<S: Store> Shared<S> {
                     found.rest.push((span.log, position));
                     break;
                 }
-                let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES) else { break };
+                let Some(run) = store.read(&topic, span.log, position, READ_BYTES) else { break };
                 let had = own.len();
                 for record in run.records.iter() {
                     (position, count, bytes) = (position + 1, count + 1, bytes + record.len());
@@ -109,9 +135,7 @@ impl<S: Store> Shared<S> {
             }
             found.chains.extend(chain);
         }
-        self.heavy_reads.count(board.group.0, bytes);
-        self.cx.scheduler.charge_unqueued(bytes);
         let is_in_vain = own.is_empty() && after.is_empty() && found.rest.is_empty();
-        if is_in_vain { Fenced::default() } else { Fenced { records: Records(own.into()), ..found } }
+        (if is_in_vain { Fenced::default() } else { Fenced { records: Records(own.into()), ..found } }, bytes)
     }
 }

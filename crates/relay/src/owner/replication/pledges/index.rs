@@ -2,12 +2,13 @@
 //!
 //! The index is built when a removal or a trim calls for it, and a little at each tick while rows await a review.
 
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store};
 use tessellate_wire::{GroupId, Map, decode};
 
-use super::review::pledge_rows;
+use super::review::{pledge_keys, pledge_rows};
 use super::{BatchRow, Pledges, number_of, row_id};
 use crate::owner::Shared;
+use crate::owner::fetching::Fetching;
 
 const ROWS_PER_STEP: usize = 4096;
 
@@ -18,6 +19,14 @@ pub struct PledgeIndex {
 }
 
 impl Pledges {
+    pub(super) fn extend_index(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) {
+        let numbers = self.index.next_number..self.next_number;
+        let reads = |_: &_| vec![Read::Rows { keys: pledge_keys(numbers.clone()), limit: ROWS_PER_STEP }];
+        if !numbers.is_empty() && self.index_gate.pass(shared, fetching, (), reads).is_some() {
+            self.index.extend_to(shared, self.next_number);
+        }
+    }
+
     /// Some of these batches may have no rows any more.
     pub(super) fn numbers_of(&mut self, shared: &Shared<impl Store>, group: GroupId) -> Vec<u64> {
         while self.index.extend_to(shared, self.next_number) {}

@@ -28,10 +28,12 @@ use self::copying::Known;
 use self::index::PledgeIndex;
 use self::publishing::{pledges_of, read_batch};
 use self::review::Review;
+pub use self::review::reads_of_review;
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::durable::WhenSynced;
+use crate::owner::fetching::{Fetching, Gate};
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
 use crate::owner::timers::{BATCH_LIFE, TELL_EVERY, WINDOW};
@@ -58,7 +60,9 @@ pub struct Pledges {
     covered: BTreeMap<NodeId, Vec<Hash>>,
     told_at: Time,
     review: Option<Review>,
+    review_gate: Gate,
     index: PledgeIndex,
+    index_gate: Gate,
     /// While another node's are being copied.
     known: Option<Known>,
 }
@@ -246,18 +250,19 @@ impl Pledges {
     pub fn tick(
         &mut self,
         shared: &mut Shared<impl Store>,
+        fetching: &mut Fetching,
         follower: &Follower,
         awaited_since: Option<Time>,
     ) -> Vec<(BoardId, Pledge)> {
         self.expire(&mut shared.store, shared.cx.now(), awaited_since);
-        let mut published = self.review(shared, follower);
+        let mut published = self.review(shared, fetching, follower);
         for number in std::mem::take(&mut self.to_publish) {
             if let Some((batch, receipts)) = read_batch(shared, number) {
                 published.extend(pledges_of(shared, batch, &receipts));
             }
         }
         match self.review {
-            Some(_) => _ = self.index.extend_to(shared, self.next_number),
+            Some(_) => self.extend_index(shared, fetching),
             None => self.index = PledgeIndex::default(),
         }
         published

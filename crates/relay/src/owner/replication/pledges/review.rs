@@ -4,20 +4,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Store};
 use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::Pledge;
-use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, Time};
+use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, Time, encode};
 
 use super::publishing::{pledges_of, read_batch};
-use super::{OTHER_HOLDERS, Pledges, number_of, row_id};
+use super::{BatchRow, OTHER_HOLDERS, Pledges, number_of, row_id};
 use crate::owner::Shared;
+use crate::owner::fetching::Fetching;
 use crate::owner::repair::follower::Follower;
-use crate::owner::rows::Table;
+use crate::owner::rows::{Table, parse};
 use crate::peers::Peer;
 
 /// In leaves, each of which costs a read.
 const REVIEWED_PER_TICK: usize = 4096;
+const LEAVES_PER_ROW: usize = 8;
 
 pub struct Review {
     pub id: u64,
@@ -31,6 +33,7 @@ impl Pledges {
     pub(super) fn review(
         &mut self,
         shared: &mut Shared<impl Store>,
+        fetching: &mut Fetching,
         follower: &Follower,
     ) -> Vec<(BoardId, Pledge)> {
         if self.review.is_none() && !self.overdue.is_empty() {
@@ -41,7 +44,10 @@ impl Pledges {
         let mut published = Vec::new();
         let Some(mut review) = self.review.take() else { return published };
         if is_review_due(shared, follower, &review) {
-            go_on_reviewing(shared, &mut review.numbers, &mut published);
+            let reads = |_: &_| vec![reads_of_review(review.numbers.clone())];
+            if self.review_gate.pass(shared, fetching, (), reads).is_some() {
+                go_on_reviewing(shared, &mut review.numbers, &mut published);
+            }
         } else {
             ask_whether_copied(shared, &review);
         }
@@ -83,7 +89,7 @@ fn go_on_reviewing(
         else {
             return numbers.start = numbers.end;
         };
-        leaves += batch.digests.len() + 8 * (1 + receipts.len());
+        leaves += batch.digests.len() + LEAVES_PER_ROW * (1 + receipts.len());
         let is_kept = |group: GroupId| !shared.cx.owns(group.shard()) && shared.epochs.holds(group);
         let awaits_heir = batch.edits.iter().any(|edits| is_kept(edits.board.group));
         published.extend(pledges_of(shared, batch, &receipts));
@@ -96,6 +102,23 @@ fn go_on_reviewing(
 }
 
 pub fn pledge_rows(shared: &Shared<impl Store>, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
+    let keys = pledge_keys(numbers);
+    shared.store.scan(&keys.start[..]..&keys.end[..], limit)
+}
+
+pub fn pledge_keys(numbers: Range<u64>) -> Range<Vec<u8>> {
     let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
-    shared.store.scan(&start[..]..&end[..], limit)
+    start..end
+}
+
+/// Of one step of a review, or of a page of these batches for another node.
+pub fn reads_of_review(numbers: Range<u64>) -> Read {
+    let keys = pledge_keys(numbers);
+    Read::rehearsed(move |store| {
+        let rows = store.scan(&keys.start[..]..&keys.end[..], REVIEWED_PER_TICK / LEAVES_PER_ROW);
+        let batches = rows.iter().filter(|(key, _)| key[1..] == row_id(number_of(key), 0));
+        for edits in batches.flat_map(|(_, row)| parse::<BatchRow>(row).edits).take(REVIEWED_PER_TICK) {
+            store.get(&Table::Losses.key(&[&edits.board.group.0[..], &encode(&edits.author)].concat()));
+        }
+    })
 }

@@ -1,0 +1,26 @@
+//! What work on an idle group reads of its epochs, so that another thread can fetch that first.
+
+use tessellate_storage::Store;
+use tessellate_wire::GroupId;
+
+use super::acceptor_row::AcceptorRow;
+use super::rows::{self, Welcomes};
+use super::state_rows::Part;
+
+pub use super::memory::PAGE_GROUPS;
+
+/// Deciding and entering the next epoch.
+pub fn change(store: &dyn Store, group: GroupId) {
+    [Part::Roster, Part::Observer].into_iter().for_each(|part| _ = part.read(store, group));
+    rows::voted_values(store, group, &AcceptorRow::read(store, group).acceptor);
+    if let Some(standing) = rows::STANDING.get(store, group, &()) {
+        history(store, group, standing.epoch);
+    }
+}
+
+/// A page of the epochs from this one on, and telling of the newest.
+pub fn history(store: &dyn Store, group: GroupId, from: u64) {
+    rows::horizon(store, group);
+    rows::STANDING.get(store, group, &()).map(|newest| rows::CERTIFICATES.get(store, group, &newest.epoch));
+    rows::epochs(store, group, from..u64::MAX, Welcomes::With);
+}
