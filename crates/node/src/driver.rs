@@ -306,6 +306,14 @@ impl Driver {
                 self.space = space;
             }
             Input::Charter(charter) => self.learn(now, &charter),
+            Input::CharterAt(map_version, charter, reply) => {
+                let relay = self.parts.home.id.relay;
+                if self.parts.home.charter.federation.operator(relay).map_version == map_version {
+                    self.learn(now, &charter);
+                }
+                let maps = [&*charter, &self.parts.home.charter].map(|it| it.federation.operator(relay));
+                _ = reply.send(maps[0] == maps[1]);
+            }
             Input::Report(reply) => drop(reply.send(self.report(now))),
             Input::Home(reply) => drop(reply.send(self.parts.home.clone())),
             Input::Heaviest(reply) => drop(reply.send(self.core.heaviest())),

@@ -29,6 +29,8 @@ pub enum Input {
     DiskSpace(DiskSpace),
     /// Not verified.
     Charter(Box<Charter>),
+    /// The same, but only while the relay's map has this version. The answer says whether the node now has it.
+    CharterAt(u64, Box<Charter>, oneshot::Sender<bool>),
     Report(oneshot::Sender<Report>),
     Home(oneshot::Sender<Home>),
     Heaviest(oneshot::Sender<Heaviest>),

@@ -32,6 +32,10 @@ enum Order {
     Report,
     SendFederation,
     TakeUpFederation(String),
+    TakeUpFederationAt {
+        map_version: u64,
+        federation: String,
+    },
     Restart {
         run: u32,
     },
@@ -60,6 +64,11 @@ impl Caller {
     /// The node's reports show when it has taken it up.
     pub fn offer_charter(&self, node: &NodeInfo) -> anyhow::Result<()> {
         self.give(node, &Order::TakeUpFederation(text_of(&self.charter)))
+    }
+
+    /// Returns whether the node has taken it up, which it does only while its relay's map has this version.
+    pub fn offer_charter_at(&self, node: &NodeInfo, map_version: u64) -> anyhow::Result<bool> {
+        self.give(node, &Order::TakeUpFederationAt { map_version, federation: text_of(&self.charter) })
     }
 
     /// Has the node start the installed program in its own place, unless that [`Report::run`] is over.
@@ -199,6 +208,10 @@ impl Orders {
             Order::SendFederation => return Ok(text_of(&self.mailbox.ask(Input::Home)?.charter).into()),
             Order::TakeUpFederation(text) => {
                 self.mailbox.post(Input::Charter(Box::new(FederationFile::parse_signed(&text)?.charter)));
+            }
+            Order::TakeUpFederationAt { map_version, federation } => {
+                let charter = Box::new(FederationFile::parse_signed(&federation)?.charter);
+                return Ok(self.mailbox.ask(|reply| Input::CharterAt(map_version, charter, reply))?.into());
             }
             Order::Restart { run } => self.restart(run)?,
             Order::SendHeaviest => return Ok(to_value(self.mailbox.ask(Input::Heaviest)?)?),

@@ -17,6 +17,7 @@ use super::description::parse_node;
 use super::fleet::{Answer, Fleet};
 use super::forming::show_nodes;
 use super::placement::{add, drain, give, rebalance, replace};
+use super::replanning::{follow_plan, replace_plan};
 use super::rivals;
 use super::seat::{Seat, SeatFiles};
 use super::status::{moves, obstacle_to_move, wait_until_safe};
@@ -82,7 +83,7 @@ pub struct Change {
     /// The node.toml of a node that gives up shards. It is asked whether your last change has ended and other relays hold them
     #[arg(long, value_name = "NODE_TOML")]
     ask: Vec<PathBuf>,
-    /// Ask no node. Make sure yourself that at least three other relays hold the shards and will keep them
+    /// Wait for no node. Make sure yourself that at least three other relays hold the shards and will keep them
     #[arg(long, conflicts_with = "ask")]
     unchecked: bool,
 }
@@ -117,7 +118,9 @@ impl Change {
         self,
         edit: impl FnOnce(&mut Vec<NodeInfo>, anyhow::Result<u16>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let mut seat = Seat::open(self.seat)?;
+        let mut fleet = Fleet::from(Seat::open(self.seat)?);
+        let next_giver = if self.unchecked { follow_plan(&mut fleet) } else { None };
+        let mut seat = fleet.seat;
         seat.ensure_current()?;
         let before = seat.settled().nodes;
         let mut nodes = before.to_vec();
@@ -137,24 +140,26 @@ impl Change {
         }
         let is_dropped =
             |old: &NodeInfo| !old.shards.is_empty() && nodes.iter().all(|new| new.number != old.number);
-        // A plan would wait for ever for a node that is gone.
-        if self.unchecked && before.iter().any(is_dropped) {
-            seat.publish(nodes)?;
-        } else {
-            seat.publish_plan(nodes)?;
+        let mut fleet = Fleet::from(seat);
+        let is_replanned = next_giver.map_or(Ok(false), |giver| replace_plan(&mut fleet, giver, &nodes))?;
+        let mut seat = fleet.seat;
+        if !is_replanned {
+            // A plan would wait for ever for a node that is gone.
+            let is_at_once = self.unchecked && before.iter().any(is_dropped);
+            if is_at_once { seat.publish(nodes) } else { seat.publish_plan(nodes) }?;
         }
         output::line(format!("map version {}", seat.operator().map_version))?;
         show_nodes(seat.operator())
     }
 }
 
-/// A further map makes all planned moves at once, and one from an old file could have the version of another.
+/// A further map would replace the planned moves, and one from an old file could have the version of another.
 fn ensure_at_rest(seat: Seat) -> anyhow::Result<Seat> {
     let (last, mut fleet) = (seat.settled().map_version, Fleet::from(seat));
     for Answer { name, outcome, .. } in fleet.survey() {
         match outcome.map(|report| moves(&report)) {
             Ok(Some(moves)) => {
-                bail!("{name}: {moves}; wait for that, or pass --unchecked to move them all at once")
+                bail!("{name}: {moves}; wait for that, or pass --unchecked to plan anew")
             }
             Err(error) if error.is::<NewerKey>() => return Err(error.context(name)),
             _ => {}

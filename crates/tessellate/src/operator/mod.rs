@@ -10,6 +10,8 @@ mod fleet;
 mod forming;
 mod maps;
 mod placement;
+mod relieve;
+mod replanning;
 mod rivals;
 mod rolling_restart;
 mod seat;
@@ -49,6 +51,8 @@ pub enum Task {
     Status(status::Arguments),
     /// Bring your relay to the nodes that a file lists. It may be interrupted and run again
     Apply(apply::Arguments),
+    /// Keep running, and move shards off any of your nodes that stays slow
+    Relieve(relieve::Arguments),
     /// Restart your nodes in turn, each when that is safe. They take up their node.toml and the installed program
     RollingRestart(rolling_restart::Arguments),
     #[command(flatten)]
@@ -70,6 +74,7 @@ impl Command {
             Command::Operator(Task::Forming(command)) => command.run(),
             Command::Operator(Task::Status(arguments)) => arguments.run(),
             Command::Operator(Task::Apply(arguments)) => arguments.run(),
+            Command::Operator(Task::Relieve(arguments)) => arguments.run(),
             Command::Operator(Task::RollingRestart(arguments)) => arguments.run(),
             Command::Operator(Task::Vouch(arguments)) => arguments.run(),
             Command::Operator(Task::Users(command)) => command.run(),

@@ -112,18 +112,32 @@ impl Seat {
         nodes: Vec<NodeInfo>,
         change: fn(&mut Operator, Vec<NodeInfo>),
     ) -> anyhow::Result<()> {
+        self.sign_next_map_if(nodes, change, |_| Ok(true)).map(drop)
+    }
+
+    /// Returns whether the map `is_taken`. If not, it is forgotten, and its version stays free.
+    pub fn sign_next_map_if(
+        &mut self,
+        nodes: Vec<NodeInfo>,
+        change: impl FnOnce(&mut Operator, Vec<NodeInfo>),
+        is_taken: impl FnOnce(&Charter) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<bool> {
         let mut ledger = self.current_ledger()?;
         let numbers = nodes.iter().map(|node| node.number);
         ledger.highest_number = Some(numbers.fold(self.highest_number(&ledger), u16::max));
         ledger.signed_by = Some(self.signer.secret.public());
-        let (charter, seat) = (&mut self.file.charter, self.signer.relay);
+        let (mut charter, seat) = (self.file.charter.clone(), self.signer.relay);
         let operator = &mut charter.federation.relays[seat.index()];
         change(operator, nodes);
         ledger.map_version = operator.after_plan().map_version;
         charter.check_shape()?;
         charter.sign_map(seat, &self.signer.secret);
+        if !is_taken(&charter)? {
+            return Ok(false);
+        }
+        self.file.charter = charter;
         save_federation(&self.paths.federation, &self.file)?;
-        self.save(&ledger)
+        self.save(&ledger).map(|()| true)
     }
 
     /// What a further change starts from. The nodes may have carried out the plan without the file showing it.

@@ -30,6 +30,7 @@ mod owners;
 mod packaging;
 mod platforms;
 mod presence;
+mod relieving;
 mod repeated_commands;
 mod rotations;
 mod secrecy;

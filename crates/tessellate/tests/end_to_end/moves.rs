@@ -64,6 +64,32 @@ fn a_node_is_added_given_one_more_shard_and_drained_while_no_node_restarts() {
 }
 
 #[test]
+fn a_shard_that_is_taken_back_from_a_paused_node_keeps_its_votes() {
+    use rustix::process::Signal;
+    let mut relays = Relays::start_with(2, |_| {});
+    let (alice, dir) = (relays.user("alice"), relays.cluster.dir.clone());
+    let group = alice.group_with(&[]);
+    alice.set(&group, "before", "1");
+    let shard = usize::from_str_radix(&group[..3], 16).unwrap();
+    let (owner, other) = (shard / 2048, 1 - shard / 2048);
+    (0..3).for_each(|relay| relays.signal(2 * relay + other, Signal::STOP));
+    for (shard, to) in [(shard, other), (shard, owner), (shard ^ 1, other)] {
+        for name in MOVERS {
+            operator(&dir, &format!("move-shards {} --unchecked --shards {shard} --to {to}", seat(name)))
+                .expect(0);
+        }
+    }
+    (0..3).for_each(|relay| relays.signal(2 * relay + other, Signal::CONT));
+    relays.wait_until(|report| {
+        let has_moved =
+            report.shards.contains(&(shard as u16 ^ 1)) == (usize::from(report.id.number) == other);
+        (has_moved || report.id.relay.index() > 2) && report.is_voting() && report.core.is_repaired
+    });
+    alice.ok(&["group", "rotate", &group]);
+    assert_eq!(alice.board(&group), json!({ "before": "1" }));
+}
+
+#[test]
 fn an_operator_can_vouch_for_a_disk_that_its_node_has_disowned() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");
