@@ -60,10 +60,25 @@ Pages take a second turn after their fetch, or 64 of them would reach a gateway 
 **The guesses are tested.** The simulated store notes each read that no fetch has made. The first guesses, from reading the code, missed eight of a subscription's rows. The scripts in `cold_stores.rs` now fail if a returning reader or a first edit needs one more.
 A third of the seeds have cold relays, with fetches of up to 400 ms that read at their start, so that their findings are as old as they can be.
 
+## A warm store that counted as cold
+
+At an eighth of the peak, stores that fitted in memory fetched for 7 to 16% of edits. We guessed that a lock or a lost processor passed for a disk. That was only half right, since the kernel's count of reads was already required. By reading we found three causes:
+
+- That count was compared with one from the thread's last slow read, however old. A page fault of the program in between made the next slow read a wait.
+- One wait of 1 ms made a store cold, and one of 20 ms kept it so for 10 s. A wait includes any time without a processor.
+- Those machines' kernels drop idle pages of the cache by themselves, so a few waits are real.
+
+The count is now at most 1 ms old, a wait counts for no more than the median of the last nine, and waits may take 1% of the time instead of 0.2%. In the set-up of the whole peak, one node had then made 1,066 fetches in all. We did not measure the three apart, nor play `cold` again.
+
+## Rehearsals
+
+A guess could name only reads whose keys are known beforehand. A trim's follow from its snapshots' row, and a review's from the pledges that it finds. So a fetch may now carry a closure, which runs against the table alone on a reading thread, and whose writes are dropped.
+Where the work needs nothing but the store, as in erasing handed-over shards and in the search for fenced edits, the closure is the work's own code. Steps that run at each tick wait at a `Gate`, which halves their pace while the store is cold.
+
+`perf record -e block:block_bio_queue --call-graph dwarf` on the main thread of a node with too little memory found what the simulator's scripts had not. Of 177 reads in 20 s, 91 were certificates for a peer's question about an idle group, and 81 were records that outlines were compared with. Both are now fetched, which we have not measured.
+
 ## What is left
 
-- **Changes of members** read seats, certificates and values that no guess names, and trims, erasures, moves and the pledges' review read on the main thread too. So do a session's end and directories of over 64 KiB.
-- **Faults bring many reads that nobody foresees.** In that run of `faults`, 0.04 to 0.28 reads blocked for each edit, and none while all was calm. The commonest were scans of the pledges' rows and `hash_at`, which reads a chunk to find one hash. Fetch those next.
+- **Some work still reads on the main thread:** a session's end, the sweep that fences a group's further boards, uploads to a bucket, an epoch that arrives with no intent before it, recalls, and directories of over 64 KiB. So does the index of pledges, if a removal comes before it is complete.
 - **A stranger can have the threads read a large row again and again.** The limit on heavy reads counts only the main thread's.
-- **Rows together, and merged chunks.** A subscription looks up about twelve rows. Filters answer for most, and the spans, standing, seat and usage are in four blocks. Putting those in one needs a new format. It would now save only the disk's time, and none of the main thread's, so we have not built it, nor the merging of chunks.
-- **The half-hour run** has not been made. `workloads/full/large-store.toml` describes it. Its ballast has logs and seats but no epochs, so the table of standings stays small, and relays may refuse to refill it.
+- **Rows together, and merged chunks.** Both would now save only the disk's time, and [sieves](sieves.md) spare it the filters. We have built neither.
