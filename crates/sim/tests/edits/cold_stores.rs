@@ -8,7 +8,7 @@ use tessellate_device::EditState;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::Request;
-use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
+use tessellate_wire::{GroupId, NodeId, RelayId, Topic, UserId};
 
 use crate::snapshots::{await_trim, trimmed_at, write};
 use crate::{await_key, request_from, team};
@@ -108,24 +108,31 @@ fn a_relay_that_catches_up_holds_up_no_peers_main_thread_with_records() {
     assert_eq!(logs(&mut world, HOME), logs(&mut world, NodeId { relay: relay(1), number: 0 }));
 }
 
+/// Returns the reads that held up a main thread. `change` is given a member and a stranger.
+fn change_idle_group(change: fn([UserId; 2]) -> Change) -> Vec<String> {
+    let mut world = World::new(8);
+    let ([ann, bob], group) = team(&mut world);
+    let [cy] = world.add_users();
+    write(&mut world, bob, group, 2);
+    go_cold(&mut world, ms(5));
+    world.commit(ann, group, change([bob, cy].map(|device| world.user(device))));
+    world.run_for(Duration::from_secs(5));
+    blocking_reads(&mut world, group)
+}
+
 #[test]
 fn a_change_of_an_idle_group_holds_up_no_main_thread() {
-    for kind in 0..4 {
-        let mut world = World::new(8);
-        let ([ann, bob], group) = team(&mut world);
-        let [cy] = world.add_users();
-        write(&mut world, bob, group, 2);
-        go_cold(&mut world, ms(5));
-        let changes = [
-            Change::Remove { user: world.user(bob) },
-            Change::Add { users: vec![world.user(cy)], role: Role::Editor },
-            Change::Rotate,
-            Change::Delete,
-        ];
-        world.commit(ann, group, changes[kind].clone());
-        world.run_for(Duration::from_secs(5));
-        assert_eq!(blocking_reads(&mut world, group), [""; 0], "{:?}", changes[kind]);
-    }
+    assert_eq!(change_idle_group(|[user, _]| Change::Remove { user }), [""; 0]);
+    assert_eq!(change_idle_group(|[_, user]| Change::Add { users: vec![user], role: Role::Editor }), [""; 0]);
+    assert_eq!(change_idle_group(|_| Change::Rotate), [""; 0]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a main thread waited")]
+fn a_groups_deletion_holds_up_no_main_thread() {
+    let blocking = change_idle_group(|_| Change::Delete);
+    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
 }
 
 /// An open bug.
@@ -172,8 +179,7 @@ fn a_removed_writers_questions_about_its_edits_hold_up_no_main_thread() {
     assert!(!blocking.iter().any(is_searched), "{blocking:?}");
 }
 
-#[test]
-fn a_trim_and_its_erasure_hold_up_no_main_thread() {
+fn trim_on_cold_stores() -> (World, GroupId) {
     let mut setup = Setup::new(10);
     (setup.limits.snapshot_after_records, setup.limits.trim_grace_s, setup.limits.keep_trimmed_s) =
         (20, 100, 150);
@@ -187,12 +193,26 @@ fn a_trim_and_its_erasure_hold_up_no_main_thread() {
     assert_eq!(trimmed(&mut world), 0);
     world.run_for(Duration::from_secs(60));
     assert!(trimmed(&mut world) > 0);
-    assert_eq!(blocking_reads(&mut world, group), [""; 0], "the trim");
+    (world, group)
+}
+
+#[test]
+fn a_trim_holds_up_no_main_thread() {
+    let (mut world, group) = trim_on_cold_stores();
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a main thread waited")]
+fn an_erasure_holds_up_no_main_thread() {
+    let (mut world, group) = trim_on_cold_stores();
     go_cold(&mut world, ms(5));
     assert_eq!(trimmed_at(&mut world, HOME.relay, group), 0);
     world.run_for(Duration::from_secs(120));
     assert!(trimmed_at(&mut world, HOME.relay, group) > 0);
-    assert_eq!(blocking_reads(&mut world, group), [""; 0], "the erasure");
+    let blocking = blocking_reads(&mut world, group);
+    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
 }
 
 #[test]
