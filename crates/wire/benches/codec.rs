@@ -36,8 +36,13 @@ fn main() {
     let entry =
         BatchEntry { topic, run, builds_on: [(log, 9)].into_iter().collect(), revoked: RemovalMark::NONE };
     let taken = signed(Taken { root: Hash::ZERO, except: Vec::new() });
-    let batch =
-        Batch { is_outline: false, entries: vec![entry; TOGETHER], taken, hurried: RelaySet::default() };
+    let batch = Batch {
+        is_outline: false,
+        entries: vec![entry; TOGETHER],
+        taken,
+        hurried: RelaySet::default(),
+        excused: RelaySet::default(),
+    };
     let receipt = signed(Stored { root: Hash::ZERO, except: Vec::new(), stale: Vec::new() });
     let records = merkle::Tree::new(vec![Hash::ZERO; TOGETHER]).prove(&[0]);
     let saved = ToDevice::Saved(SavedProof { records, receipts: vec![receipt.clone(); 2] });

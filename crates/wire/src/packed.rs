@@ -136,8 +136,10 @@ mod tests {
         };
         let signer = RelaySigner { relay: RelayId::ALL[0], key: 0, secret: crypto::Seed([1; 32]).into() };
         let taken = signer.sign(Taken { root: Hash::ZERO, except: vec![1] });
-        let (seal, mut packer) =
-            (Seal { taken, hurried: RelaySet::default(), is_outline: false }, Packer::default());
+        let (seal, mut packer) = (
+            Seal { taken, hurried: RelaySet::default(), excused: RelaySet::default(), is_outline: false },
+            Packer::default(),
+        );
         for (places, seal) in [(0..20, Some(seal.clone())), (7..8, None), (0..0, Some(seal))] {
             let (batch, forwarded, entries) = (0x0102_0384, vec![3, 200], Vec::from_iter(places.map(entry)));
             let packed = encode(&packer.instalment(batch, &forwarded, &entries, seal.as_ref()));

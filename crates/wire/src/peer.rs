@@ -341,6 +341,8 @@ pub struct Batch {
     pub hurried: RelaySet,
     /// The records have been sent before, and each is given only as its [outline](crate::outline).
     pub is_outline: bool,
+    /// The relays whose signatures the origin does not need. They may answer as a [spared](Troubles::is_spared) one does.
+    pub excused: RelaySet,
 }
 
 /// How a [`Batch`] travels. Entries that the receiver has viewers for go ahead, as *forwards*. The others follow with
@@ -363,11 +365,14 @@ pub struct Seal {
     pub taken: RelaySigned<Taken>,
     pub hurried: RelaySet,
     pub is_outline: bool,
+    #[serde(default)]
+    pub excused: RelaySet,
 }
 
 impl Seal {
     pub fn around(self, entries: Vec<BatchEntry>) -> Batch {
-        Batch { entries, taken: self.taken, hurried: self.hurried, is_outline: self.is_outline }
+        let Seal { taken, hurried, is_outline, excused } = self;
+        Batch { entries, taken, hurried, is_outline, excused }
     }
 }
 
@@ -378,12 +383,12 @@ impl Instalment {
 }
 
 impl From<Batch> for Instalment {
-    fn from(Batch { entries, taken, hurried, is_outline }: Batch) -> Instalment {
+    fn from(Batch { entries, taken, hurried, is_outline, excused }: Batch) -> Instalment {
         Instalment {
             batch: 0,
             forwarded: Vec::new(),
             entries,
-            seal: Some(Seal { taken, hurried, is_outline }),
+            seal: Some(Seal { taken, hurried, is_outline, excused }),
         }
     }
 }

@@ -13,6 +13,8 @@ pub const BATCH_LIFE: Duration = Duration::from_secs(5);
 pub const QUEUED_BATCH_LIFE: Duration = Duration::from_secs(30);
 /// A batch still lacks an instalment: it is lost. A trunk would have sent that again by then.
 pub const INSTALMENTS_WITHIN: Duration = WINDOW.saturating_mul(2);
+/// On top of an excused peer's round trip: the nearer ones have failed to sign, and it is asked to.
+pub const EXCUSED_FOR: Duration = Duration::from_millis(100);
 /// Missing records are pulled, at the earliest. Mere reordering has sorted itself out by then.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(40);
 /// They are pulled at the latest, well within the time that a device gives its relay to deliver what a witness named.

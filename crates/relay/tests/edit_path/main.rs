@@ -3,6 +3,7 @@ mod lobby;
 mod overload;
 mod overreach;
 mod rig;
+mod signers;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -217,7 +218,14 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 revoked: Default::default(),
             };
             let frame = encode(&PeerMessage::Batch(
-                Batch { is_outline: false, entries: vec![entry], taken, hurried: Default::default() }.into(),
+                Batch {
+                    is_outline: false,
+                    entries: vec![entry],
+                    taken,
+                    hurried: Default::default(),
+                    excused: Default::default(),
+                }
+                .into(),
             ));
             rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, Lane::Live, &frame);
         }

@@ -191,7 +191,16 @@ impl Arena {
             entries.iter().flat_map(|entry| entry.run.records.iter().map(|one| (&entry.topic, one)));
         let root = Tree::new(Record::digests(records)).root();
         let taken = self.rig.signer(LIAR).sign(Taken { root, except: vec![] });
-        PeerMessage::Batch(Batch { is_outline: false, entries, taken, hurried: RelaySet::default() }.into())
+        PeerMessage::Batch(
+            Batch {
+                is_outline: false,
+                entries,
+                taken,
+                hurried: RelaySet::default(),
+                excused: RelaySet::default(),
+            }
+            .into(),
+        )
     }
 
     pub fn witness(&self, topic: Topic, heads: Heads) -> PeerMessage {

@@ -250,7 +250,7 @@ fn a_forward_cannot_be_sealed_as_an_outline() {
         revoked: Default::default(),
     };
     let taken = world.signer(relay(4)).sign(Taken { root, except: Vec::new() });
-    let seal = Seal { taken, hurried: Default::default(), is_outline: true };
+    let seal = Seal { taken, hurried: Default::default(), excused: Default::default(), is_outline: true };
     world.distrust(relay(4));
     for (entries, seal) in [(vec![entry], None), (Vec::new(), Some(seal))] {
         let instalment = Instalment { batch: 1, forwarded: vec![0], entries, seal };

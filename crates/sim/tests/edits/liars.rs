@@ -36,6 +36,7 @@ pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except:
         entries: vec![BatchEntry { topic, run, builds_on: Default::default(), revoked: Default::default() }],
         taken,
         hurried: Default::default(),
+        excused: Default::default(),
     };
     let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, topic.shard()).into());
     world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch.into())) });

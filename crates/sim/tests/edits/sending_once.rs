@@ -85,7 +85,8 @@ fn an_outline_with_a_false_header_gets_a_removed_writer_no_receipt() {
         })
     });
     world.distrust(relay(4));
-    let batch = Batch { entries, taken, hurried: Default::default(), is_outline: true };
+    let batch =
+        Batch { entries, taken, hurried: Default::default(), excused: Default::default(), is_outline: true };
     world.inject(Packet {
         from: liar.into(),
         to: owner.into(),

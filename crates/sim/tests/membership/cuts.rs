@@ -203,7 +203,13 @@ fn nor_for_one_in_an_outline_that_reaches_past_the_cut() {
     let digests = Record::digests(entry.run.records.iter().map(|record| (&topic, record)));
     let root = Tree::new(digests.clone()).root();
     let taken = world.signer(relay(0)).sign(Taken { root, except: Vec::new() });
-    let batch = Batch { entries: vec![entry], taken, hurried: Default::default(), is_outline: false };
+    let batch = Batch {
+        entries: vec![entry],
+        taken,
+        hurried: Default::default(),
+        excused: Default::default(),
+        is_outline: false,
+    };
     let left_out = Rc::new(RefCell::new(None));
     let seen = left_out.clone();
     world.watch(move |packet| {

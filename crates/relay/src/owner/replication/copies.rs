@@ -412,10 +412,10 @@ impl Copy {
 /// An origin hurries a spared peer if it needs its receipt, and an outline asks for nothing else.
 fn may_leave_unsigned(cx: &Context, from: NodeId, batch: &Batch) -> bool {
     let release = || cx.peers.get(from)?.release;
-    cx.ladder.rung() >= Rung::Spared
+    let is_spared = cx.ladder.rung() >= Rung::Spared
         && !batch.hurried.contains(cx.id.relay)
-        && !batch.is_outline
-        && release().is_some_and(|release| release.features.contains(Features::SPARED_PEERS))
+        && release().is_some_and(|release| release.features.contains(Features::SPARED_PEERS));
+    !batch.is_outline && (is_spared || batch.excused.contains(cx.id.relay))
 }
 
 fn those<'a>(digests: &'a [Hash], leaves: &Range<u16>) -> &'a [Hash] {

@@ -12,3 +12,4 @@ mod progress;
 mod receiving;
 pub mod repeats;
 pub mod rereading;
+mod signers;

@@ -19,13 +19,14 @@ use tessellate_wire::{Hash, Map, NodeId, RelaySet, Shards, Time, Topic, decode, 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
 use super::progress::Progress;
+use super::signers::{LEAST_RECORDS_TO_EXCUSE, to_excuse, to_hurry};
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
-use crate::owner::timers::{BATCH_LIFE, QUEUED_BATCH_LIFE, WINDOW};
+use crate::owner::timers::{BATCH_LIFE, EXCUSED_FOR, QUEUED_BATCH_LIFE, TOLERATED_QUEUE, WINDOW};
 use crate::peers::Peer;
-use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
+use crate::timers::{LATE, PAUSE};
 
 const MAX_SENT_BYTES: usize = 256 << 20;
 /// A larger run takes longer to travel than it waits for its batch.
@@ -60,6 +61,8 @@ struct SentBatch {
     sent_whole_to: RelaySet,
     /// The spared peers that have it, and have not signed.
     copied_by: RelaySet,
+    /// The peers that were told that they need not sign, and have not been asked since.
+    excused: RelaySet,
     sent_at: Time,
     peers: SmallVec<[NodeId; 4]>,
     /// Peers that have yet to answer, and when each was last sent the batch.
@@ -146,7 +149,10 @@ impl Origin {
             let is_unsaved = batch.unsaved_authors() > 0;
             let needs_spared = batch.needs_spared(&peers, now);
             for (peer, sent_at) in &mut batch.unanswered {
-                if batch.copied_by.contains(peer.relay) && !needs_spared {
+                let has_copied = batch.copied_by.contains(peer.relay);
+                let is_needed_after_all =
+                    has_copied && batch.excused.contains(peer.relay) && !batch.authors.is_empty();
+                if has_copied && !needs_spared && !is_needed_after_all {
                     continue;
                 }
                 let progress = self.progress.entry(*peer).or_default();
@@ -161,7 +167,10 @@ impl Origin {
                 // Sending each batch twice to a peer that is only slow would keep it slow.
                 let is_behind = cx.peers.get(*peer).is_some_and(|peer| peer.is_behind);
                 let patience = 2 * round_trip + if is_behind { PAUSE } else { LATE };
-                let is_lost = |at| now - at > patience && progress.is_likely_lost(at, now);
+                let is_lost = |at| match is_needed_after_all {
+                    true => now - at > round_trip + EXCUSED_FOR,
+                    false => now - at > patience && progress.is_likely_lost(at, now),
+                };
                 // Old batches would hold up new ones at a slow peer. Authors ask again for a third receipt, in one.
                 let is_wanted = is_unsaved || !cx.peers.get(*peer).is_some_and(Peer::is_slow);
                 if is_wanted
@@ -169,6 +178,9 @@ impl Origin {
                     && progress.admit(now, round_trip, *root, batch.message.len())
                 {
                     *sent_at = Some(now);
+                    if is_needed_after_all {
+                        batch.excused.remove(peer.relay);
+                    }
                     let message = match batch.sent_whole_to.insert(peer.relay) {
                         true => &batch.message,
                         false => batch.outline.get_or_insert_with(|| outline_of(&batch.message, &batch.tree)),
@@ -421,15 +433,24 @@ impl Origin {
         let root = tree.root();
 
         let hurried = to_hurry(&shared.cx, &peers);
+        let is_on_time = |peer, round_trip| {
+            let progress = self.progress.get(&peer);
+            progress.and_then(|it| it.lateness(now, round_trip)).is_some_and(|late| late <= TOLERATED_QUEUE)
+        };
+        let is_routine = !is_repeat
+            && leaves.len() >= LEAST_RECORDS_TO_EXCUSE
+            && leaves.iter().all(|leaf| !leaf.awaits_settling);
+        let excused =
+            if is_routine { to_excuse(&shared.cx, &peers, hurried, is_on_time) } else { RelaySet::default() };
         let taken = shared.cx.signer.sign(Taken { root, except: except.clone() });
-        let sealed = Batch { entries, taken, hurried, is_outline: false };
+        let sealed = Batch { entries, taken, hurried, is_outline: false, excused };
         let sealed = if is_repeat { sealed.into_outline(tree.leaves()) } else { sealed };
         pledges.begin(&shared.cx, &mut shared.store, &sealed, tree.leaves());
         if except.is_empty() {
             pledges.announce_covered(&shared.cx, &mut shared.store, root);
         }
-        let Batch { entries, taken, hurried, is_outline } = sealed;
-        let seal = Seal { taken, hurried, is_outline };
+        let Batch { entries, taken, hurried, is_outline, excused } = sealed;
+        let seal = Seal { taken, hurried, is_outline, excused };
         let rest_for = |(peer, _): &(NodeId, _)| {
             let places = forwarded.iter().filter(|(_, to)| to.contains(peer.relay)).map(|(place, _)| *place);
             let places: SmallVec<[u16; 32]> = places.collect();
@@ -495,29 +516,13 @@ impl Origin {
                 outline: None,
                 sent_whole_to: unanswered.iter().filter_map(|(peer, at)| at.map(|_| peer.relay)).collect(),
                 copied_by: RelaySet::default(),
+                excused,
                 sent_at: now,
                 peers: unanswered.iter().map(|(peer, _)| *peer).collect(),
                 unanswered,
             },
         );
     }
-}
-
-/// A peer is hurried unless its receipt would come after the nearest one's anyway. A spared one signs only if it is
-/// hurried, so it is just when the others are too few for a third receipt.
-fn to_hurry(cx: &Context, peers: &[(NodeId, Duration)]) -> RelaySet {
-    // One that is catching up may have to fetch what the records build on first.
-    let is_prompt = |peer: &NodeId| !cx.peers.is_catching_up(peer.relay);
-    let (mut spared, others): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
-        peers.iter().copied().partition(|(peer, _)| cx.peers.is_spared(*peer));
-    let nearest = others.iter().filter(|(peer, _)| is_prompt(peer)).map(|(_, round_trip)| *round_trip).min();
-    let far = others.iter().filter(|(_, own)| *own >= nearest.unwrap_or_default() + UNHURRIED_SYNC / 2);
-    let is_ready = |peer: NodeId| cx.peers.get(peer).is_some_and(|peer| !peer.is_busy());
-    let needed =
-        (SETTLED_RELAYS - 1).saturating_sub(others.iter().filter(|(peer, _)| is_ready(*peer)).count());
-    spared.sort_by_key(|(peer, round_trip)| (!is_ready(*peer), *round_trip));
-    let unhurried: RelaySet = far.chain(spared.iter().skip(needed)).map(|(peer, _)| peer.relay).collect();
-    cx.id.relay.others().filter(|relay| !unhurried.contains(*relay)).collect()
 }
 
 fn outline_of(message: &[u8], tree: &Tree) -> Bytes {
