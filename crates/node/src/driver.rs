@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
-use tessellate_relay::{Boot, Lag, Node, NodeConfig, Output, Status};
+use tessellate_relay::{Boot, Haste, Lag, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
@@ -263,12 +263,12 @@ impl Driver {
     fn carry_out(&mut self, now: Instant) {
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Peer { to, lane, frame, is_awaited } => {
+                Output::Peer { to, lane, frame, haste } => {
                     let frame = match lane {
                         Lane::Live => self.abridging.abridge(to, self.core.features_of(to), frame, now),
                         _ => frame,
                     };
-                    self.parts.trunks.send_with(now, to, lane, frame, is_awaited)
+                    self.parts.trunks.send_with(now, to, lane, frame, haste)
                 }
                 Output::Job(job) => self.parts.jobs.submit(job),
                 Output::Bucket(job) => self.parts.jobs.submit_to_bucket(job),
@@ -277,7 +277,7 @@ impl Driver {
             }
         }
         while let Some((to, frame)) = self.abridging.poll_complaint() {
-            self.parts.trunks.send_with(now, to, Lane::Live, frame, true);
+            self.parts.trunks.send_with(now, to, Lane::Live, frame, Haste::Hurried);
         }
         self.parts.trunks.flush(Instant::now());
         self.core.set_backed_up_gateways(self.parts.trunks.backed_up());

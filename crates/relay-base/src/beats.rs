@@ -21,9 +21,10 @@ const STEADY_RECORDS_PER_S: [f32; 2] = [200.0, 800.0];
 const BULK_RECORDS_PER_S: f32 = 10_000.0;
 const MOST_STRETCH: f32 = 4.0;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Haste {
     /// It matters only if something else fails.
+    #[default]
     Unhurried,
     /// A device is waiting.
     Hurried,

@@ -38,7 +38,7 @@ pub struct SessionId(pub u64);
 pub enum Outgoing {
     Device { session: SessionId, frame: Bytes },
     Close { session: SessionId },
-    Peer { to: NodeId, lane: Lane, frame: Bytes, is_awaited: bool },
+    Peer { to: NodeId, lane: Lane, frame: Bytes, haste: Haste },
     GatewayJob,
     OwnerJob,
 }
@@ -87,8 +87,8 @@ pub struct Context {
 #[derive(Default)]
 pub struct OpenFrame {
     bytes: Vec<u8>,
-    /// Some message in it is more than [`Haste::Unhurried`].
-    is_awaited: bool,
+    /// The greatest among its messages.
+    haste: Haste,
 }
 
 impl OpenFrame {
@@ -99,7 +99,7 @@ impl OpenFrame {
             self.bytes.clear();
             spares.push(self.bytes);
         }
-        Outgoing::Peer { to, lane, frame, is_awaited: self.is_awaited }
+        Outgoing::Peer { to, lane, frame, haste: self.haste }
     }
 }
 
@@ -143,8 +143,7 @@ impl Context {
         self.outputs.extend(
             self.frames.remove(&(to, lane)).map(|earlier| earlier.close((to, lane), &mut self.spare_frames)),
         );
-        let is_awaited = haste > Haste::Unhurried;
-        self.outputs.push_back(Outgoing::Peer { to, lane, frame: message.clone(), is_awaited });
+        self.outputs.push_back(Outgoing::Peer { to, lane, frame: message.clone(), haste });
     }
 
     pub fn hurry(&mut self, to: NodeId, lane: Lane) {
@@ -168,10 +167,10 @@ impl Context {
     }
 
     fn append(&mut self, to: NodeId, lane: Lane, haste: Haste, write: impl FnOnce(&mut Vec<u8>)) {
-        let empty = || OpenFrame { bytes: self.spare_frames.pop().unwrap_or_default(), is_awaited: false };
-        let OpenFrame { bytes: frame, is_awaited } = self.frames.entry((to, lane)).or_insert_with(empty);
-        *is_awaited |= haste > Haste::Unhurried;
-        let (earlier_bytes, is_awaited) = (frame.len(), *is_awaited);
+        let empty = || OpenFrame { bytes: self.spare_frames.pop().unwrap_or_default(), haste };
+        let OpenFrame { bytes: frame, haste: greatest } = self.frames.entry((to, lane)).or_insert_with(empty);
+        *greatest = haste.max(*greatest);
+        let (earlier_bytes, haste) = (frame.len(), *greatest);
         write(frame);
         self.to_nodes.count(&frame[earlier_bytes..]);
         if frame.len() >= FULL_FRAME_BYTES {
@@ -181,10 +180,10 @@ impl Context {
                     to,
                     lane,
                     frame: frame.split_to(earlier_bytes),
-                    is_awaited,
+                    haste,
                 });
             }
-            self.outputs.push_back(Outgoing::Peer { to, lane, frame, is_awaited });
+            self.outputs.push_back(Outgoing::Peer { to, lane, frame, haste });
         }
     }
 }

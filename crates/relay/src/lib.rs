@@ -12,6 +12,7 @@ mod node;
 mod owner;
 mod questions;
 
+pub use beats::Haste;
 pub use door::Door;
 pub use job::{Job, JobDone, Pool};
 pub use node::{Lag, Node, Output};

@@ -66,8 +66,9 @@ pub enum Output {
     /// Close the connection after the frames so far.
     Close { session: SessionId },
     /// Dial the node if need be. Drop the frame if it cannot be reached.
-    /// Unless it `is_awaited`, a lost packet may cost it a round trip, so it needs no parity.
-    Peer { to: NodeId, lane: Lane, frame: Bytes, is_awaited: bool },
+    /// If it is unhurried, a lost packet may cost it a round trip, so it needs no parity. If it is urgent, it should not
+    /// wait to share a packet.
+    Peer { to: NodeId, lane: Lane, frame: Bytes, haste: Haste },
     /// Run this off the main thread, then call [`Node::handle_job_done`].
     Job(Job),
     /// The same, with [`Node::handle_bucket_done`]. It must end, if only by a timeout.
@@ -465,7 +466,7 @@ impl<S: Store> Node<S> {
         Some(match outgoing {
             Outgoing::Device { session, frame } => Output::Device { session, frame },
             Outgoing::Close { session } => Output::Close { session },
-            Outgoing::Peer { to, lane, frame, is_awaited } => Output::Peer { to, lane, frame, is_awaited },
+            Outgoing::Peer { to, lane, frame, haste } => Output::Peer { to, lane, frame, haste },
             Outgoing::GatewayJob => {
                 let admission = self.gateway.jobs.pop_front().expect("queued with its place");
                 Output::Job(Job(job::Work::Admit(admission)))

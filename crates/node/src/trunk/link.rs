@@ -9,6 +9,7 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
+use tessellate_relay::Haste;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
@@ -28,6 +29,8 @@ use crate::timers::ANNOUNCEMENT;
 
 /// A reason for closing that the peer acts on, so every release gives it in these words.
 pub const STOPPING: &str = "stopping";
+/// A smaller frame on that lane is routine, such as the feed's answer that nothing is new.
+const LEAST_BULK_BYTES: usize = 4 << 10;
 
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
@@ -162,10 +165,10 @@ impl Link {
         self.push(Instant::now(), Channel::Link, encode(message).into());
     }
 
-    pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes, is_awaited: bool) {
+    pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes, haste: Haste) {
         self.last_used = now;
-        self.gathering.note_frame(frame.len());
-        if !self.live.push(lane, &frame, is_awaited) {
+        self.gathering.note_frame(frame.len(), haste == Haste::Urgent);
+        if !self.live.push(lane, &frame, haste > Haste::Unhurried) {
             self.push(now, Channel::Lane(lane), frame);
         }
     }
@@ -339,7 +342,7 @@ impl Link {
                 Err(_) => outcome = Err("malformed message"),
             },
             (Channel::Lane(lane), Some(peer)) => {
-                if lane == Lane::Bulk {
+                if lane == Lane::Bulk && frame.len() >= LEAST_BULK_BYTES {
                     self.bulk_heard_at = Some(self.last_used);
                 }
                 deliver(Heard::Frame(peer, lane, frame))

@@ -28,6 +28,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use mio::{Registry, Token};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use tessellate_relay::Haste;
 use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
@@ -156,18 +157,18 @@ impl Trunks {
 
     /// Queues a frame, and dials if need be. Drops it if the peer stays out of reach or the lane is full.
     pub fn send(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes) {
-        self.send_with(now, to, lane, frame, true);
+        self.send_with(now, to, lane, frame, Haste::Hurried);
     }
 
-    /// Only a frame that `is_awaited` can get parity.
-    pub fn send_with(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes, is_awaited: bool) {
+    /// An unhurried frame gets no parity, and an urgent one waits for no others.
+    pub fn send_with(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes, haste: Haste) {
         match self
             .chosen
             .get(&to)
             .and_then(|handle| self.links.get_mut(*handle))
             .filter(|link| !link.is_over())
         {
-            Some(link) => link.send(now, lane, frame, is_awaited),
+            Some(link) => link.send(now, lane, frame, haste),
             None => self.dials.entry(to).or_insert_with(|| Dial::new(now)).hold(now, lane, frame),
         }
     }
@@ -398,7 +399,7 @@ impl Trunks {
         let held = self.dials.remove(&peer);
         let link = self.link(handle);
         for (lane, frame) in held.into_iter().flat_map(Dial::into_frames) {
-            link.send(now, lane, frame, true);
+            link.send(now, lane, frame, Haste::Hurried);
         }
     }
 

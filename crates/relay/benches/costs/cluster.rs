@@ -147,8 +147,8 @@ impl Cluster {
                         }
                     }
                 }
-                Output::Peer { to, lane, frame, is_awaited } => {
-                    (now.0, to, &frame, is_awaited).hash(&mut self.digest);
+                Output::Peer { to, lane, frame, haste } => {
+                    (now.0, to, &frame, haste).hash(&mut self.digest);
                     let apart = relay.index().abs_diff(to.relay.index()) as u64;
                     let arrival = Time(now.0 + HOP_US * apart.min(5 - apart));
                     self.in_flight.entry(arrival).or_default().push((

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Boot, JobDone, Limits, Node, NodeConfig, Output, Pool, SessionId};
+use tessellate_relay::{Boot, Haste, JobDone, Limits, Node, NodeConfig, Output, Pool, SessionId};
 use tessellate_storage::{MemoryStore, Store, Ticket};
 use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::charter::Charter;
@@ -351,8 +351,9 @@ impl<S: Disk> Rig<S> {
                         node.handle_device_written(session, if client.is_reading { frame.len() } else { 0 });
                     }
                 }
-                Output::Peer { to, lane, frame, is_awaited } => {
-                    *self.batched.entry((to, is_awaited)).or_default() += batched_records(&frame);
+                Output::Peer { to, lane, frame, haste } => {
+                    *self.batched.entry((to, haste > Haste::Unhurried)).or_default() +=
+                        batched_records(&frame);
                     let is_lost = lane == Lane::Live && self.rng.random_bool(self.loss);
                     let mut jitter_us =
                         if lane == Lane::Sessions { 0 } else { self.rng.random_range(0..15_000) };

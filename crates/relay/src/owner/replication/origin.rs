@@ -289,7 +289,7 @@ impl Origin {
         let message =
             shared.cx.arena.encode(&self.packer.instalment(batch.number, &[place], [&forward], None));
         for peer in viewed {
-            shared.cx.send_encoded(peer, Lane::Live, &message, Haste::Urgent);
+            shared.cx.send_encoded(peer, Lane::Live, &message, Haste::Hurried);
             shared.cx.hurry(peer, Lane::Live);
         }
         head
@@ -470,8 +470,11 @@ impl Origin {
                 || rest.is_some()
             {
                 *sent_at = Some(now);
-                let is_awaited = hurried.contains(peer.relay) || awaited_at.contains(peer.relay);
-                let haste = if is_awaited { Haste::Urgent } else { Haste::Unhurried };
+                let haste = match (hurried.contains(peer.relay), awaited_at.contains(peer.relay)) {
+                    (true, _) => Haste::Urgent,
+                    (false, true) => Haste::Hurried,
+                    (false, false) => Haste::Unhurried,
+                };
                 shared.cx.send_encoded(*peer, Lane::Live, rest.as_ref().unwrap_or(&message), haste);
             } else {
                 progress.missed += 1;
