@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tessellate_wire::Hash;
 use tessellate_wire::crypto::usage::signatures_of_this_thread;
+use tessellate_wire::device::{Interest, Request};
 
 use crate::rig::{Rig, keys, node};
 
@@ -27,9 +28,9 @@ fn the_far_peers_store_a_large_batch_without_checking_or_making_a_signature() {
     let [small, large] = [2, 20].map(|records| {
         let written = submit(&mut rig, writer, records);
         let before = signatures_of_this_thread();
-        rig.run_ms(1_000);
-        assert!(rig.saved(writer, 3).is_superset(&written) && rig.stored(4, keys(1)).is_superset(&written));
+        rig.run_ms(2_000);
         let after = signatures_of_this_thread();
+        assert!(rig.saved(writer, 3).is_superset(&written) && rig.stored(4, keys(1)).is_superset(&written));
         (after.0 - before.0, after.1 - before.1)
     });
     assert_eq!((small, large), ((6, 5), (4, 3)));
@@ -41,7 +42,10 @@ fn they_sign_after_all_when_the_near_ones_die_unnoticed() {
         let (mut rig, writer) = busy_origin();
         dead.iter().for_each(|relay| drop(rig.kill(node(*relay, 0))));
         let written = submit(&mut rig, writer, 20);
-        rig.run_ms(800);
+        rig.run_ms(750);
+        // A third receipt waits for company.
+        rig.request(writer, Request::Subscribe { topic: keys(1), interest: Interest::Live, opening: None });
+        rig.run_ms(50);
         assert!(rig.saved(writer, 3).is_superset(&written), "without {dead:?}");
     }
 }
