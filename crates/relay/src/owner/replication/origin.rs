@@ -19,7 +19,7 @@ use tessellate_wire::{Hash, Map, NodeId, RelaySet, Shards, Time, Topic, decode, 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
 use super::progress::Progress;
-use super::signers::{LEAST_RECORDS_TO_EXCUSE, to_excuse, to_hurry};
+use super::signers::{RECORDS_TO_EXCUSE, to_excuse, to_hurry};
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
@@ -438,7 +438,7 @@ impl Origin {
             progress.and_then(|it| it.lateness(now, round_trip)).is_some_and(|late| late <= TOLERATED_QUEUE)
         };
         let is_routine = !is_repeat
-            && leaves.len() >= LEAST_RECORDS_TO_EXCUSE
+            && RECORDS_TO_EXCUSE.contains(&leaves.len())
             && leaves.iter().all(|leaf| !leaf.awaits_settling);
         let excused =
             if is_routine { to_excuse(&shared.cx, &peers, hurried, is_on_time) } else { RelaySet::default() };

@@ -1,5 +1,6 @@
 //! Which peers an origin asks to sign for a batch, and how soon.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -9,8 +10,9 @@ use tessellate_wire::{NodeId, RelaySet};
 use crate::context::Context;
 use crate::timers::UNHURRIED_SYNC;
 
-/// Smaller batches come from an origin with time to spare, and so have its peers.
-pub const LEAST_RECORDS_TO_EXCUSE: usize = 8;
+/// Of a batch that may excuse peers. A smaller one comes from a cell with time to spare. A larger one shares its
+/// signatures well, and a peer that had to sign it after all would read it all again.
+pub const RECORDS_TO_EXCUSE: RangeInclusive<usize> = 8..=128;
 
 /// A peer is hurried unless its receipt would come after the nearest one's anyway. A spared one signs only if it is
 /// hurried, so it is just when the others are too few for a third receipt.
