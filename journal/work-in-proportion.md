@@ -11,12 +11,12 @@ All times here are from one 32-core machine that was building other things at a 
 
 | Kind | Cause | Change | Before | After |
 |---|---|---|---|---|
-| Each event visits all that waits | Each saved upload woke all others, and each of those summed over all | `Uploads` keeps the totals, and a freed window wakes one upload, which wakes the next | 2,000 files unsaved after 120 s | 12 s, with 8 s of processor time |
+| Each event visits all that waits | Each saved upload woke all others, and each of those summed over all | `Uploads` keeps the totals, and a freed window wakes one upload, which wakes the next | 2,000 files unsaved after 120 s | 8 s, and a keystroke waits 0.4 s |
 | | Every waiting call was asked after every turn | The core names the topics that it has attended to. Beyond 32 waits, both drivers ask only about those, and sweep the rest once a second | | |
 | | The list of started calls was written for each call, and each `whenSaved` was looked at for each change | One write a turn, and one queue of waits | | |
-| | A board's status walked its outbox | The counts are extended as the queue grows | 5.7 ms an edit with 10,000 offline, 2.8 with 1,000 | See the last table |
+| | A board's status walked its outbox | The counts are extended as the queue grows | 5.7 ms an edit with 10,000 offline, 2.8 with 1,000 | 1.6 and 2.7 |
 | | Each renaming sent the whole list | Calls that overlap share one | 1,000 boards renamed, trashed and purged in 15.1 s | 0.8 s |
-| | A removal copied and mended the whole catalogue | It takes only its own notes | 2,000 in 9.0 s, 200 in 0.3 | See the last table |
+| | A removal copied and mended the whole catalogue | It takes only its own notes | 2,000 in 9.0 s, 200 in 0.3 | 2.0 and 0.2 |
 | An edit passes over the board | A kept board was loaded, copied and closed for each hint | It stays open while it changes, and copies come 5 s apart for each megabyte | 17 to 21 s of processor time in 20 s | 1.9 s, and 2.2 without the edits |
 | | Any repeated id was compared with the whole board | A search back from the newest update finds the earlier copy. Only a difference needs the whole | | 300 edits on 30,000 shapes cost as much each as 30 on 3,000 |
 | Upkeep waits for a pause | A fold needed a moment with no unsaved edit | The board is marked, and folded up to the mark once the edits before it are saved | A store of 84 MB after 80 MB of overwrites | 20 MB, like a reader's |
@@ -30,6 +30,7 @@ All times here are from one 32-core machine that was building other things at a 
 Wrong guesses:
 
 - Sharing out the calls gained nothing in Node.js at first. Turns were messages to a port, and Node.js takes up to a thousand messages of one port before it looks at any other input. `setImmediate` fixed that, and the figure above needs both changes.
+- A kept board that stayed open after its reading never ended its check, and so was loaded again each time that it closed. The test that waits for the closing found that.
 - Bounding the time spent on waits, as is done for open boards, was considered and not built. It hides the cost, and each keystroke still visits everything.
 - An index from ids to updates was considered for repeats. It would cost every edit memory, and the backward search costs only a repeat.
 
@@ -79,3 +80,30 @@ On loopback the worker is the limit. On a real network it was four boards to a r
 
 `web/scripts/bench proportion`, in Node.js. Processor time includes the other clients of a case. A keystroke is on a board of another group, until it is on disk.
 
+| Calls | Sizes | Time, ms | Processor, ms | Memory, MB | Slowest keystroke, ms |
+|---|---|---|---|---|---|
+| edits offline, each with whenSaved | 1000, 10000 | 2741, 15586 | 3027, 18203 | 36, 156 | 10, 224 |
+| edits that a second provider repeats, one for each 100 shapes | 3000, 30000 | 331, 3168 | 552, 5053 | 5, 30 | 9, 6 |
+| awareness states | 1000, 10000 | 15, 121 | 60, 404 | 2, 0 | 41, 288 |
+| addAttachment | 200, 2000 | 420, 4585 | 668, 7140 | 7, 36 | 64, 134 |
+| addAttachment of a stream, with onProgress | 100, 1000 | 304, 3236 | 618, 5725 | 16, 239 | 79, 674 |
+| attachment, attachmentStream | 100, 1000 | 190, 1578 | 294, 2414 | 6, 56 | 13, 82 |
+| removeAttachment | 200, 2000 | 204, 1976 | 306, 2738 | 7, 4 | 94, 127 |
+| createBoard in a space, one by one, and flush | 200, 2000 | 430, 3578 | 595, 4754 | 5, 39 | 6, 7 |
+| providers that open, write and close | 100, 1000 | 533, 7386 | 944, 10611 | 18, 65 | 121, 387 |
+| rename, trash, untrash, purge | 100, 1000 | 139, 791 | 221, 1448 | 4, 43 | 28, 28 |
+| sync and keepCurrent on a new device | 100, 1000 | 777, 5939 | 828, 6691 | 12, 42 | 9, 51 |
+| export of many boards | 100, 1000 | 698, 6869 | 652, 8775 | 15, 47 | 5, 35 |
+| subdocuments | 100, 1000 | 514, 7831 | 906, 10815 | 10, 64 | 139, 304 |
+| a new provider, disconnect, connect | 3000, 30000 | 61, 412 | 163, 740 | 1, 11 | 21, 157 |
+| export, refusedEdits, discardRefused, recover | 3000, 30000 | 30, 96 | 68, 159 | 0, 0 | 7, 6 |
+| the calls for versions | 3000, 30000 | 270, 1281 | 445, 1607 | 5, 35 | 16, 427 |
+| createBoard with a group of its own, rename, delete, clear | 20, 200 | 467, 5769 | 664, 6527 | 7, 41 | 53, 104 |
+| add, members, setRole, remove, join, leave | 3, 30 | 379, 772 | 641, 6424 | 6, 46 | 23, 77 |
+| createInvite, invites, revokeInvite | 3, 30 | 170, 1441 | 166, 1246 | 3, 7 | 24, 51 |
+| setName, rotateKeys | 3, 30 | 98, 826 | 106, 839 | 1, 9 | 14, 27 |
+| devices, standing, diagnose, published, renameDevice | 100, 1000 | 46, 194 | 64, 406 | 3, 14 | 37, 43 |
+| linkDevice, revokeDevice, signOut | 1, 10 | 583, 1373 | 858, 8892 | 20, 190 | 13, 56 |
+
+No processor time grew over fifteenfold. The benchmark marks the streams' memory, since each open stream has a buffer of a megabyte, which is in proportion.
+It leaves out the calls about owners and recovery keys, `salvage`, `erase` and the Rust SDK. Keystrokes still wait over 50 ms in most of the large cases, in some because the benchmark's own thread is busy making the calls.

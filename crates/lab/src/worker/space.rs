@@ -56,7 +56,8 @@ pub async fn look_around(team: Team, device: usize, asked: Micros) {
     }
     hire.recorder.with_seat(first, |seat| seat.looks_around.push(asked..NEVER));
     let look = async {
-        let listed = space.sync_boards().await?;
+        let mut listed = space.sync_boards().await?;
+        listed.sort_unstable_by_key(|info| info.id);
         let mut made = team.groups.iter().map(|busy| &busy.id).chain(&team.idle_boards).enumerate();
         let is_unlisted = |(index, id): &(usize, &BoardId)| {
             !listed
