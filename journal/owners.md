@@ -70,7 +70,7 @@ An owned group adds nothing to an edit. In the simulator, 300 edits by two write
 
 ## What is left
 
-- Any admin can purge an owned space's further boards for good. Keeping those for 30 days too would close that.
+- An admin can erase a board's content and delete its versions.
 - An offboarding bans nobody, and leaves the links of groups that the user was not in.
 - An edit that crosses a deletion is refused like any other, and does not go out by itself after the undeletion.
 - An owner's absent device holds a group back from later rules, as any absent device does.

@@ -22,6 +22,11 @@ A newcomer still fetches 16 bytes for each purged board, which is why a group ca
 
 `Refusal::Purged` names the relay's epoch, and only makes the device catch up. One relay's word would otherwise be enough to have a device erase its copy.
 
+## Only the owner purges an owned space
+
+At first any admin could, which undid the owner's 30 days to take back a deletion. Letting admins purge what has been in the trash for 30 days cannot be enforced: the trash is content, which relays do not see and any editor can date as it likes.
+Keeping purged boards for 30 days would need a third state at relays and an intent to undo it. The rule that was chosen is one comparison, and admins still have the trash.
+
 ## Devices of release 0.7
 
 They cannot read the intent. Waiting until all have said that they can would let one lost laptop block every purge, so a purge accepts version 6 and leaves them behind, as naming an owner does.

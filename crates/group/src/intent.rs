@@ -87,7 +87,7 @@ pub enum Action {
     SetOwner(UserId),
     /// The owner. Takes back the deletion of a group that is [kept](crate::Roster::kept_until).
     Undelete,
-    /// Admins. Ends these further boards for good.
+    /// The owner, or admins while there is none. Ends these further boards for good.
     Purge(Vec<tessellate_wire::BoardKey>),
 }
 

@@ -18,7 +18,7 @@ impl Group {
         self.client.shared.act(|state| Ok(state.device.trashed_boards(self.id)))
     }
 
-    /// For an admin. Once this commits, relays erase the boards with their attachments and versions, which cannot be
+    /// For the owner, or any admin if there is none. Once this commits, relays erase the boards with their attachments and versions, which cannot be
     /// undone. It fails, and purges none, if the device does not know one of them.
     pub fn purge_boards(&self, keys: &[BoardKey]) -> Result<Pending> {
         self.client.shared.act(|state| {

@@ -56,7 +56,11 @@ impl Draft<'_> {
     }
 
     pub(super) fn purge(&mut self, author: DeviceId, boards: &[BoardKey]) -> Result<(), Reason> {
-        self.roster.authorise(author, Role::Admin)?;
+        let asker = self.roster.authorise(author, Role::Admin)?;
+        // The owner can take back a deletion, and could not take this back.
+        if self.roster.owner().is_some_and(|owner| owner != asker) {
+            return Err(Reason::NotOwner);
+        }
         let purges = &mut self.roster.standing.sixth.as_mut().ok_or(Reason::NotAllowed)?.purges;
         let count = purges.count + boards.len() as u64;
         if boards.is_empty() || !boards.iter().copied().all(can_be_purged) {

@@ -269,6 +269,22 @@ fn a_purge_by_an_admin_who_has_been_demoted_meanwhile_is_refused() {
 }
 
 #[test]
+fn only_the_owner_purges_an_owned_space_even_if_an_admin_asked_before_it_had_one() {
+    let (mut world, [ann, bob], group, [board, _]) = with_boards(Setup::new(14));
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    lists(&mut world, bob, group);
+    world.isolate(bob);
+    let change = world.purge(bob, &[board]).unwrap();
+    world.commit(ann, group, Change::SetOwner { user: world.user(ann) });
+    world.heal();
+    assert_eq!(world.await_outcome(bob, change).map_err(|why| why.code()), Err(Code::NotAllowed));
+    assert_eq!(world.purge(bob, &[board]).map_err(|error| error.code()), Err(Code::NotAllowed));
+    assert_eq!(visit(&mut world, bob, board), ["first"]);
+    purge(&mut world, ann, &[board]);
+    world.settle();
+}
+
+#[test]
 fn a_relay_that_was_away_or_is_restored_does_not_bring_a_purged_board_back() {
     // After half a year, the relay and the device skip the purge's epoch by a checkpoint.
     for days in [0, 91] {
