@@ -175,6 +175,47 @@ test('a board comes back from the trash, and work that crosses its purge can be 
   assert.deepEqual(exported, { title: 'Plan', late: 'edit' });
 });
 
+test('a detached board keeps its attachments, and the edits of a colleague who had it open offline', async () => {
+  const { ada, bo, space, plan } = await team();
+  await bo.page.evaluate((board) => void lib.open(board), plan);
+  await becomes(bo.page, () => map.get('title'), 'Plan');
+  const codeOf = (user: User, inherit: string) =>
+    user.page.evaluate(
+      (inherit) =>
+        provider.board.detach({ inherit: inherit as 'editor' }).then(
+          () => 'done',
+          (error: unknown) => (error as TessellateError).code,
+        ),
+      inherit,
+    );
+  assert.deepEqual([await codeOf(bo, 'editor'), await codeOf(ada, 'admin')], ['not-allowed', 'invalid']);
+  const file = await bo.page.evaluate(async () => {
+    const id = await provider.board.addAttachment(new Uint8Array(300_000).fill(7));
+    await provider.whenSaved();
+    return id;
+  });
+  bo.line.cut();
+  await bo.page.evaluate(() => void map.set('late', 'edit'));
+  const own = await ada.page.evaluate(async () => {
+    const { id } = await provider.board.detach({ inherit: 'editor' });
+    lib.open(id);
+    return id;
+  });
+  const read = (file: string) => provider.board.attachment(file).then((bytes) => bytes.length);
+  assert.equal(await ada.page.evaluate(read, file), 300_000);
+  const trashed = (space: string) => client.space(space).trashed.map(({ movedTo }) => movedTo);
+  assert.deepEqual(await ada.page.evaluate(trashed, space), [own]);
+  bo.line.mend();
+  await becomes(bo.page, () => provider.movedTo, own);
+  await becomes(ada.page, () => map.toJSON(), { title: 'Plan', late: 'edit' });
+  await bo.page.evaluate((own) => {
+    provider.destroy();
+    lib.variables.provider = new lib.TessellateProvider(client, own, provider.doc);
+    map.set('after', 'the move');
+  }, own);
+  await becomes(ada.page, () => map.get('after'), 'the move');
+});
+
 test('subdocuments sync once they are loaded, at any depth, and `whenSaved` covers them', async () => {
   const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
   const board = await createBoard(ada);

@@ -38,6 +38,8 @@ pub enum Code {
     Deleted,
     /// The board has been purged.
     Purged,
+    /// The board has moved to a group of its own.
+    Moved,
     /// Relays have certified two histories of the group.
     Forked,
     /// Something is past a fixed limit.

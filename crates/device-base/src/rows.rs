@@ -16,6 +16,12 @@ use crate::{Batch, Pair, Store, StoreError, census};
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub enum Table {
+    /// By space: the changes of members that have yet to reach the groups which follow it.
+    Followings = b'<',
+    /// By board: one that has moved or is being detached, and whose new group may lack something.
+    Moving = b'=',
+    /// By group: where its detached boards have gone.
+    Moves = b'>',
     /// By group and number: its purged boards. By board and 0: marks one of which the device still has a copy.
     Purged = b'?',
     Account = b'A',
@@ -141,7 +147,7 @@ pub enum Table {
 
 impl Table {
     /// The byte of every table is among these.
-    pub const BYTES: std::ops::RangeInclusive<u8> = b'?'..=b'~';
+    pub const BYTES: std::ops::RangeInclusive<u8> = b'<'..=b'~';
 
     /// What relays can supply again, or the device can do without.
     const REPLACEABLE: [Table; 25] = [

@@ -60,6 +60,7 @@ pub struct Context<S> {
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) embargoes: crate::device::Embargoes,
     pub(crate) purged: crate::purged::Purged,
+    pub(crate) moves: crate::moves::Moves,
     pub(crate) differing_folds: u64,
     pub(crate) wrong_snapshots: u64,
     pub(crate) stream: StreamId,
@@ -349,6 +350,10 @@ impl<S: Store> Host for Context<S> {
 
     fn note_purged(&mut self, group: GroupId, boards: &[BoardKey]) {
         self.purged.note(&mut self.rows, group, boards);
+    }
+
+    fn note_moves(&mut self, group: GroupId, moves: &tessellate_group::Moves) {
+        self.moves.note(&mut self.rows, group, moves);
     }
 
     fn follow(&mut self, topic: Topic) {

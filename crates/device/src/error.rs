@@ -8,10 +8,12 @@ pub enum Error {
     NotMember,
     #[error("this device may read the board but not write to it")]
     ReadOnly,
-    #[error("only an admin may purge a board")]
+    #[error("only an admin may purge or detach a board")]
     NotAdmin,
     #[error("the board has been purged")]
     Purged,
+    #[error("the board has moved to a group of its own, {0}")]
+    Moved(tessellate_wire::GroupId),
     #[error("this device knows of no such board")]
     NoSuchBoard,
     #[error("this board's id has a mistyped digit")]
@@ -53,6 +55,7 @@ impl Error {
             Error::NotMember => Code::NotMember,
             Error::ReadOnly | Error::NotAdmin => Code::NotAllowed,
             Error::Purged => Code::Purged,
+            Error::Moved(_) => Code::Moved,
             Error::TooLarge { .. } => Code::TooLarge,
             Error::UnknownEdit | Error::NoSuchAttachment | Error::NoSuchBoard | Error::MistypedBoard => {
                 Code::NotFound

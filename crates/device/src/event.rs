@@ -102,6 +102,11 @@ pub enum Event {
     Purged {
         board: BoardId,
     },
+    /// An open board has become the first of another group. This may be repeated.
+    Moved {
+        board: BoardId,
+        to: GroupId,
+    },
     /// The device has stopped for good. Opening the store again resumes from what was durable.
     Failed(StoreError),
 }
@@ -118,6 +123,7 @@ impl Event {
             | Event::Synced { board, .. }
             | Event::Changed { board, .. }
             | Event::Purged { board }
+            | Event::Moved { board, .. }
             | Event::Refreshed { board, .. }
             | Event::Throttled { board, .. }
             | Event::Presence { board, .. }
@@ -189,6 +195,8 @@ pub enum EditState {
 pub struct BoardStatus {
     pub is_open: bool,
     pub is_purged: bool,
+    /// The group whose first board it has become.
+    pub moved_to: Option<GroupId>,
     /// The document holds all that the own relay held at the last sync, with or without a majority, and has not fallen
     /// behind since.
     pub is_caught_up: bool,

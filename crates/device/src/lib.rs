@@ -18,6 +18,7 @@ mod error;
 mod event;
 mod fragment;
 mod learned_charter;
+mod moves;
 mod outbox;
 mod own_removals;
 mod purged;

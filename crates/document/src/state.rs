@@ -353,6 +353,12 @@ impl BoardState {
         }) && super::merge_updates(updates.iter().copied()).and_then(|all| self.reuses_ids(&all)) != Ok(true)
     }
 
+    pub fn has_subdocuments(&self) -> bool {
+        use super::block::{Content, kind};
+        let mut blocks = self.pruned_with(&[]).blocks.into_iter();
+        blocks.any(|block| matches!(block.content, Content::Single { kind: kind::SUBDOCUMENT, .. }))
+    }
+
     pub fn keeps_history(&self) -> bool {
         self.keeps_history
     }

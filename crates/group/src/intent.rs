@@ -89,6 +89,11 @@ pub enum Action {
     Undelete,
     /// The owner, or admins while there is none. Ends these further boards for good.
     Purge(Vec<tessellate_wire::BoardKey>),
+    /// Admins. Says that a further board has [moved](crate::Move), if the group still has these
+    /// [members](crate::Roster::members_hash).
+    Detach { board: tessellate_wire::BoardKey, to: GroupId, inherit: Option<Role>, members: Hash },
+    /// Admins. The group of a detached board no longer follows this one.
+    EndFollowing(GroupId),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

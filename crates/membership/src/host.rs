@@ -84,6 +84,8 @@ pub trait Host {
 
     /// A certified epoch shows that these boards are purged. Some may have been named before.
     fn note_purged(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]);
+    /// The same for all the boards that have moved.
+    fn note_moves(&mut self, group: GroupId, moves: &tessellate_group::Moves);
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.

@@ -180,7 +180,8 @@ impl Membership {
     pub fn handle_answer(&mut self, host: &mut impl Host, answer: &Answer) {
         if let Topic::Board(BoardId { group, .. }) = answer.holds.topic
             && (self.groups.get(group).is_some_and(Group::awaits_witnesses)
-                || self.shared.offboardings.involve(group))
+                || self.shared.offboardings.involve(group)
+                || self.shared.followings.involve(group))
             && let Some(group) = self.groups.touch(group)
         {
             group.count_witnesses(host);

@@ -55,6 +55,10 @@ pub enum Asked {
     PurgeBoards {
         count: usize,
     },
+    /// The last step of detaching a board, which names its new group in the space.
+    Detach {
+        to: GroupId,
+    },
 }
 
 impl ChangeInfo {

@@ -14,6 +14,7 @@ mod device_list;
 mod devices;
 mod effects;
 mod enrolment;
+mod following;
 mod group;
 mod groups;
 mod handing_back;
@@ -45,6 +46,7 @@ pub use api::*;
 use changes::Changes;
 pub use device_list::{DeviceInfo, DeviceStanding, DeviceState};
 pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
+use following::Followings;
 use group::{Context, Group};
 use groups::Groups;
 pub use host::Host;
@@ -98,6 +100,7 @@ struct Shared {
     lookups: Lookups,
     pacing: Pacing,
     offboardings: Offboardings,
+    followings: Followings,
     /// The user's topics that have not been read from a majority since the store was opened.
     unread: Vec<Topic>,
     /// The same since the session began.
@@ -147,6 +150,9 @@ impl Membership {
         self.shared.first_unsent = self.unsent.keys().next().copied();
         self.begin_offboardings(host);
         self.groups.advance(&mut self.shared.with(host));
+        while self.advance_followings(host) {
+            self.groups.advance(&mut self.shared.with(host));
+        }
         self.end_offboardings(host);
         if self.shared.changes.has_unchecked {
             self.give_due_outcomes(host);
@@ -191,6 +197,7 @@ impl Membership {
             lookups: Lookups::default(),
             pacing: Pacing::default(),
             offboardings: Offboardings::open(host),
+            followings: Followings::open(host),
             stale: unread.clone(),
             unread,
             events: VecDeque::new(),
@@ -261,6 +268,7 @@ impl Shared {
             lookups,
             pacing,
             offboardings,
+            followings,
             unread,
             events,
             next_move_for_welcome,
@@ -278,6 +286,7 @@ impl Shared {
             lookups,
             pacing,
             offboardings,
+            followings,
             events,
             next_move_for_welcome,
         }

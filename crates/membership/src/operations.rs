@@ -143,7 +143,8 @@ impl Membership {
         boards: &[BoardKey],
     ) -> Result<ChangeId, Error> {
         self.check_rules_for(host, &Action::Purge(Vec::new()), "a board can be purged")?;
-        if self.group(group).and_then(|info| info.owner).is_some_and(|owner| owner != self.identity().user()) {
+        if self.group(group).and_then(|info| info.owner).is_some_and(|owner| owner != self.identity().user())
+        {
             return Err(super::Refused::from(tessellate_group::Reason::NotOwner).into());
         }
         let parts = boards.chunks(MAX_BOARDS_PER_PURGE).chain(boards.is_empty().then_some(boards));

@@ -31,6 +31,8 @@ pub(super) const NEEDS_TEAMS: &str = "only once the relays' operators have turne
 pub(super) const REVOKED_BUT: &str = "the device is revoked, but";
 /// This follows a device's id.
 pub(super) const NOT_KEPT: &str = "could not be kept, since another revocation covers it; link it anew";
+/// This comes before a group's id and another reason.
+pub(super) const NOT_FOLLOWED: &str = "this holds in the space, but not in the detached board";
 /// These two follow a user's id.
 pub(super) const HAS_PUBLISHED: &str = "has published keys";
 pub(super) const REVOKED_SINCE: &str = "has been revoked since the group was made";

@@ -101,6 +101,11 @@ pub enum Event {
         board: BoardId,
         update: Bytes,
     },
+    /// An open board has become the first of the group `to`. Open that instead. This may be repeated.
+    Moved {
+        group: GroupId,
+        to: GroupId,
+    },
     /// An open board has been purged, or a purged one opened. It takes no edits, and is no longer read.
     Purged {
         group: GroupId,
@@ -146,6 +151,7 @@ impl Event {
             Core::AttachmentSaved { board, blob } => Event::AttachmentSaved { group: board.group, blob },
             Core::AttachmentRefused { board, blob } => Event::AttachmentRefused { group: board.group, blob },
             Core::AttachmentReady { board, blob } => Event::AttachmentReady { group: board.group, blob },
+            Core::Moved { board, to } => Event::Moved { group: board.group, to },
             Core::Purged { board } => Event::Purged { group: board.group },
             Core::Listed { group } => Event::Listed { group },
             Core::Refreshed { board, update } => Event::Refreshed { board, update },

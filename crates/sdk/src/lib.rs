@@ -16,6 +16,7 @@ mod board;
 mod boards;
 mod changes;
 mod client;
+mod detaching;
 mod driver;
 mod error;
 mod event;

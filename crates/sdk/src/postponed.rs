@@ -38,7 +38,13 @@ impl Board {
         }
         let make = |()| self.shared().act(|state| Ok(state.device.make_postponed(self.id(), &ready)?));
         match sync.and_then(make) {
-            Err(cause @ (Error::NotMember | Error::ReadOnly | Error::Purged | Error::TurnedDown(_))) => {
+            Err(
+                cause @ (Error::NotMember
+                | Error::ReadOnly
+                | Error::Purged
+                | Error::Device(tessellate_device::Error::Moved(_))
+                | Error::TurnedDown(_)),
+            ) => {
                 let is_refused = self.refuse_postponed(&ready, &cause, until).await?;
                 Ok(Vec::from_iter(is_refused.then_some(Unmade::Refused(cause))))
             }

@@ -44,9 +44,21 @@ export class Board extends Group {
     return this.client.tab.call('setTrashed', this.id, this.spaceId, false);
   }
 
-  /** For an admin. Resolves once committed. Relays then erase the board with its attachments and versions, for good. */
+  /** For the owner, or any admin if there is none. Resolves once committed. Relays then erase the board with its attachments and versions, for good. */
   purge(): Promise<void> {
     return this.client.tab.call('purgeBoards', this.spaceId, [this.id]);
+  }
+
+  /**
+   * For an admin. Moves a further board, with its attachments and versions, to a group of its own, and resolves with
+   * that board. With `inherit` the space's members keep access, in that role at most. Asking again gives the same board.
+   */
+  async detach(options: { inherit?: 'viewer' | 'editor' | null } = {}): Promise<Board> {
+    check.options({ options });
+    check.text({}, { inherit: options.inherit });
+    await this.client.tab.flush(this.spaceId);
+    const inherit = options.inherit ?? undefined;
+    return this.client.board(await this.client.tab.call('detachBoard', this.id, this.spaceId, inherit));
   }
 
   /**

@@ -15,6 +15,7 @@ export type ErrorCode =
   | 'turned-down'
   | 'deleted'
   | 'purged'
+  | 'moved'
   | 'forked'
   | 'too-large'
   | 'invalid'

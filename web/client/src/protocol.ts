@@ -146,6 +146,7 @@ export interface ViewState {
   writable: boolean;
   outsider: boolean;
   purged: boolean;
+  movedTo: BoardId | undefined;
   saveState: SaveState;
   mayBeSaved: boolean;
   /** Too few relays are known to hold some of what the document brought, and no work of the device's waits for that. */

@@ -47,6 +47,7 @@ export interface ProviderEvents {
   'save-state': (state: SaveState) => void;
   'cut-off': (cutOff: boolean) => void;
   access: (access: Access) => void;
+  moved: (to: BoardId) => void;
   writable: (writable: boolean) => void;
   /** The document holds edits that turned out not to count, or shows some in a wrong order. Start again with a new one. */
   reset: () => void;
@@ -67,6 +68,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   /** No relay in reach has a majority. Edits go on, but a removal could go unheard. */
   cutOff = false;
   access: Access = 'joining';
+  /** The board that this one has become, once it has been detached. Give the document a provider for that instead. */
+  movedTo: BoardId | undefined;
   /** False for viewers and former members, and until the device's copy has loaded. */
   writable = false;
 
@@ -385,7 +388,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Brings every public property up to date before telling listeners of any. */
   private readonly refresh = () => {
-    const { status, synced, caughtUp, claimed, toldSaveState, cutOff, access, writable } = this;
+    const { status, synced, caughtUp, claimed, toldSaveState, cutOff, access, writable, movedTo } = this;
     const link = this.client.connectivity.state;
     const { isConnected } = this.courier;
     this.courier.reportUnsendable();
@@ -397,6 +400,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.cutOff = link === 'cut-off';
     const { purged, outsider } = this.courier.state ?? {};
     this.access = purged ? 'deleted' : (this.board.groupInfo?.access ?? (outsider ? 'none' : 'joining'));
+    this.movedTo ??= this.courier.state?.movedTo;
     this.toldSaveState = this.saveState;
     this.hasLoaded ||= !!state;
     this.writable = this.hasLoaded && (this.courier.state?.writable ?? writable);
@@ -419,5 +423,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);
     }
+    if (this.movedTo && !movedTo) this.emit('moved', [this.movedTo]);
   };
 }

@@ -127,6 +127,8 @@ export interface ListedBoard extends BoardSummary {
   /** When it was made and by whom, by the word of an editor. A first board has neither, and nor has one from before 0.8. */
   createdAt?: number;
   createdBy?: UserId;
+  /** The board that it has become, if it has been detached. What is left here is in the trash. */
+  movedTo?: BoardId;
 }
 
 /** A group, and its first board. */
@@ -189,6 +191,7 @@ export type Asked =
   | { type: 'setName'; name: string }
   | { type: 'createInvite'; invite: string; role: Role; validForSeconds: number }
   | { type: 'purge'; count: number }
+  | { type: 'detach'; to: BoardId }
   | { type: 'revokeInvite'; invite: string }
   | { type: 'revokeDevice'; device: DeviceId };
 

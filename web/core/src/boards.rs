@@ -87,6 +87,7 @@ impl Core {
             may_be_saved: status.may_be_saved > 0,
             creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
             purged: status.is_purged,
+            moved_to: status.moved_to,
             standing,
         })
     }

@@ -44,6 +44,7 @@ enum Asked<'a> {
     RevokeInvite { invite: DeviceId },
     RevokeDevice { device: DeviceId },
     Purge { count: usize },
+    Detach { to: tessellate_wire::GroupId },
     Unknown,
 }
 
@@ -96,6 +97,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
             membership::Asked::PurgeBoards { count } => Asked::Purge { count },
+            membership::Asked::Detach { to } => Asked::Detach { to },
             membership::Asked::Join => Asked::Join,
             membership::Asked::CreateInvite { invite, role, valid_for_s } => {
                 Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }

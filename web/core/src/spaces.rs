@@ -1,8 +1,10 @@
 //! A group's list of boards.
 
 use serde::Serialize;
+use tessellate_device::membership::Role;
 use tessellate_device::{BoardInfo, Code};
 use tessellate_wire::{BoardId, UserId};
+use tessellate_wire::{BoardId, GroupId};
 use wasm_bindgen::prelude::*;
 
 use crate::boards::parse_board;
@@ -23,6 +25,7 @@ struct ListedBoard {
     created_at: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     created_by: Option<UserId>,
+    moved_to: Option<GroupId>,
 }
 
 #[wasm_bindgen]
@@ -84,6 +87,28 @@ impl Core {
         Ok(self.device.purge_boards(group, &keys)?.0 as f64)
     }
 
+    #[wasm_bindgen(js_name = detachBoard)]
+    pub fn detach_board(&mut self, board: &str, inherit: Option<String>) -> Result<()> {
+        let inherit = match inherit.as_deref() {
+            None => None,
+            Some("viewer") => Some(Role::Viewer),
+            Some("editor") => Some(Role::Editor),
+            Some(_) => return Err(Failure(Code::Invalid, "`inherit` must be 'viewer', 'editor' or null".into())),
+        };
+        Ok(self.device.detach_board(parse_board(board)?, inherit)?)
+    }
+
+    #[wasm_bindgen(js_name = detachedTo)]
+    pub fn detached_to(&self, board: &str) -> Result<Option<String>> {
+        Ok(self.device.detached_to(parse_board(board)?)?.map(|group| group.to_string()))
+    }
+
+    #[wasm_bindgen(js_name = isMovingIn)]
+    pub fn is_moving_in(&self, group: &str) -> Result<bool> {
+        let group: GroupId = group.parse()?;
+        Ok(self.device.moving_boards().any(|board| board.group == group))
+    }
+
     #[wasm_bindgen(js_name = keepCurrent)]
     pub fn keep_current(&mut self, board: &str, is_kept: bool) -> Result<()> {
         self.device.keep_current(parse_board(board)?, is_kept);
@@ -114,6 +139,7 @@ impl From<BoardInfo> for ListedBoard {
             trashed_at: info.trashed_unix_s.map(ms),
             created_at: info.created_unix_s.map(ms),
             created_by: info.created_by,
+            moved_to: info.moved_to,
         }
     }
 }

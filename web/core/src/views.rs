@@ -111,6 +111,8 @@ pub struct BoardStatus {
     pub may_be_saved: bool,
     pub creating: bool,
     pub purged: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moved_to: Option<GroupId>,
     pub standing: &'static str,
 }
 

@@ -76,10 +76,15 @@ impl<S: Store, D: Document> Device<S, D> {
             self.open_backstage_or_retry(id);
         }
         let is_needed =
-            self.needs_reading(id) || self.snapshot_wishes.contains_key(&id) || self.is_followed_index(id);
+            self.needs_reading(id) || self.snapshot_wishes.contains_key(&id) || self.is_pinned(id);
         if is_needed && !self.boards.contains_key(&id) {
             self.open_backstage(id);
         }
+    }
+
+    /// It stays open for as long as that lasts, and takes no place.
+    fn is_pinned(&self, id: BoardId) -> bool {
+        self.is_followed_index(id) || self.core.context.moves.open.contains(&id)
     }
 
     fn needs_reading(&self, id: BoardId) -> bool {
@@ -116,9 +121,8 @@ impl<S: Store, D: Document> Device<S, D> {
         (AT_ONCE + extra).saturating_sub(self.taken_places())
     }
 
-    /// An index stays open while the app shows its list, so it takes none.
     fn taken_places(&self) -> usize {
-        self.core.context.backstage.keys().filter(|id| !self.is_followed_index(**id)).count()
+        self.core.context.backstage.keys().filter(|id| !self.is_pinned(**id)).count()
     }
 
     /// Returns whether it could.
@@ -132,7 +136,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (context, taken) = (&self.core.context, self.core.context.backstage.len());
         let is_hurried = context.is_sharing_in_a_hurry(id) && taken < hurried_places(id)
             || context.embargoes.is_wanted(id) && taken < 2 * HURRIED_AT_ONCE;
-        if !self.is_followed_index(id) && self.free_places(id) == 0 && !is_hurried {
+        if !self.is_pinned(id) && self.free_places(id) == 0 && !is_hurried {
             if self.awaiting_backstage.is_empty() {
                 // Those that only linger make way.
                 let context = &mut self.core.context;
@@ -217,7 +221,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_crowded = !self.awaiting_backstage.is_empty() || self.taken_places() > AT_ONCE;
         let lingers_until = if is_crowded { busy_at } else { followed_until.max(busy_at + LINGER) };
         let until = if is_needed { until } else { lingers_until };
-        if !self.is_followed_index(id) && self.core.context.is_due(Topic::Board(id), until) {
+        if !self.is_pinned(id) && self.core.context.is_due(Topic::Board(id), until) {
             self.leave_backstage(id);
         }
     }

@@ -137,7 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
-        let work = self.work_on(id);
+        let work = BoardStatus { moved_to: self.moved_to(id), ..self.work_on(id) };
         if self.is_purged(id) {
             return BoardStatus { is_purged: true, is_open: self.shown_board(id).is_some(), ..work };
         }
@@ -152,7 +152,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         match self.core.standing(id.group) {
             _ if self.is_purged(id) => Err(Error::Purged),
-            Standing::Creator | Standing::Writer => Ok(()),
+            Standing::Creator | Standing::Writer => self.check_unmoved(id),
             Standing::Reader => Err(Error::ReadOnly),
             Standing::Out | Standing::Unknown => Err(Error::NotMember),
         }
@@ -368,6 +368,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(board) = self.boards.get_mut(&id) {
             board.prepare_edit(&mut self.core, &mut self.outbox);
         }
+        self.carry_if_moved(id);
         let (edits, large) = self.outbox.push_edit(&mut self.core, id, update.clone());
         match self.boards.get_mut(&id) {
             Some(board) => {

@@ -36,10 +36,12 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.core.membership.group(group).is_some_and(|info| info.kept_until_unix_s.is_some()) {
             // Its owner may bring it back, and the device with it.
             spared.extend(
-                [Table::Members, Table::Epochs, Table::Wishes, Table::Purged].map(|table| table as u8),
+                [Table::Members, Table::Epochs, Table::Wishes, Table::Purged, Table::Moves]
+                    .map(|table| table as u8),
             );
         } else {
             self.core.context.purged.forget(group);
+            self.core.context.moves.forget(group);
         }
         let rows = &mut self.core.context.rows;
         // Every table puts the group's id first in its keys, so one that is added later is covered too.

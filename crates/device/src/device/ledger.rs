@@ -164,7 +164,9 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Whether erasing the device would lose an edit, an attachment, a change, or work that it owes to others.
     pub fn has_unsaved_work(&self) -> bool {
-        self.ledger_boards().any(|id| self.work_on(id).has_work()) || self.core.membership.owes_work()
+        self.ledger_boards().any(|id| self.work_on(id).has_work())
+            || self.core.membership.owes_work()
+            || self.moving_boards().next().is_some()
     }
 
     /// Remembers that a subdocument lies in the document of `outer`, at any depth. Call it before editing that.

@@ -13,6 +13,7 @@ pub(crate) mod import;
 mod inbound;
 pub(crate) mod ledger;
 mod lost_attachments;
+pub(crate) mod moving;
 #[cfg(feature = "yrs")]
 pub(crate) mod postponed;
 mod purging;
@@ -230,6 +231,7 @@ impl<S: Store, D: Document> Device<S, D> {
             embargoes: Default::default(),
             purged: Default::default(),
             preloaded: None,
+            moves: Default::default(),
             differing_folds: 0,
             wrong_snapshots: 0,
             stream: StreamId(random_bytes(&mut rng)),
@@ -258,6 +260,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.follow_charter(&learned);
         }
         context.purged = crate::purged::Purged::load(&context.rows);
+        context.moves = crate::moves::Moves::load(&context.rows);
         context.wake_for_renewals();
         context.embargoes = Embargoes::load(&context.rows);
         context.wake_for_embargoes();

@@ -17,6 +17,7 @@ impl<S: Store, D: Document> Device<S, D> {
             && (self.boards.iter().any(is_snapshotting)
                 || self.has_snapshot_wish()
                 || self.has_due_renewal()
+                || self.moving_boards().next().is_some()
                 || self.core.context.is_lifting()
                 || self.checks.is_counting()
                 || !self.undated_boards.is_empty()

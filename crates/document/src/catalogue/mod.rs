@@ -10,6 +10,7 @@
 mod departures;
 mod endings;
 mod marks;
+mod moving;
 mod notes;
 #[cfg(test)]
 mod tests;

@@ -397,6 +397,10 @@ impl<'a> Draft<'a> {
             Action::Undelete => self.undelete(author)?,
             Action::SetOwner(user) => self.set_owner(author, *user)?,
             Action::Purge(boards) => self.purge(author, boards)?,
+            Action::Detach { board, to, inherit, members } => {
+                self.detach(author, *board, (*to, *inherit), *members)?
+            }
+            Action::EndFollowing(follower) => self.end_following(author, *follower)?,
         }
         Ok(Vec::new())
     }

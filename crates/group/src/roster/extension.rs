@@ -33,6 +33,7 @@ pub(crate) struct Sixth {
     pub since: u64,
     pub ownership: Ownership,
     pub purges: super::purges::Purges,
+    pub moves: super::Moves,
 }
 
 /// What version 5 has added.

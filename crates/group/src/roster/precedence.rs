@@ -71,6 +71,7 @@ impl Action {
             | Action::SetOwner(_)
             | Action::Undelete
             | Action::Purge(_)
+            | Action::Detach { .. }
             | Action::Delete => Some(Role::Admin),
             Action::SetTitle { .. } => Some(Role::Editor),
             Action::Leave | Action::SetName { .. } => Some(Role::Viewer),

@@ -20,7 +20,11 @@ impl Action {
     /// The first rules that know it. A device that follows only older ones could not read an epoch that held it.
     pub fn first_rules(&self) -> u16 {
         match self {
-            Action::SetOwner(_) | Action::Undelete | Action::Purge(_) => 6,
+            Action::SetOwner(_)
+            | Action::Undelete
+            | Action::Purge(_)
+            | Action::Detach { .. }
+            | Action::EndFollowing(_) => 6,
             _ => 1,
         }
     }

@@ -115,6 +115,12 @@ impl Group {
                 if is_own {
                     replica.make_way_for_filling(context.host, &transition);
                 }
+                replica
+                    .member
+                    .roster()
+                    .moves()
+                    .into_iter()
+                    .for_each(|moves| context.host.note_moves(group, moves));
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 context.host.note_purged(group, &transition.purged.boards);

@@ -6,6 +6,7 @@ mod checkpoint;
 mod committer;
 mod embargo;
 mod epochs;
+mod following;
 mod founding;
 mod guest;
 mod guests;
@@ -35,6 +36,7 @@ mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use self::following::FollowerVisit;
 use catch_up::CatchUp;
 use chapters::Gathering;
 use checkpoint::Checkpoint;
@@ -137,6 +139,7 @@ pub(super) struct Context<'a> {
     pub lookups: &'a mut Lookups,
     pub pacing: &'a mut Pacing,
     pub offboardings: &'a mut Offboardings,
+    pub followings: &'a mut crate::following::Followings,
     pub events: &'a mut VecDeque<Event>,
     pub next_move_for_welcome: &'a mut Time,
     pub is_mail_read: bool,
@@ -461,6 +464,7 @@ impl Group {
         };
         // It comes last, since no input follows a wish that has ended above.
         let offboard_at = self.advance_offboardings(context);
+        let follow_at = self.advance_followings(context);
         if self.info().status == Status::Member {
             self.ask_about_old_epochs(context.host);
         }
@@ -472,7 +476,7 @@ impl Group {
         }
         self.show();
         let write_at = self.store(context.host);
-        deadlines.into_iter().chain([write_at, offboard_at]).flatten().min()
+        deadlines.into_iter().chain([write_at, offboard_at, follow_at]).flatten().min()
     }
 
     /// Returns when the MLS state is due to be written, if that is left for later.

@@ -8,11 +8,12 @@ use crate::changes::Part;
 
 impl Group {
     pub(super) fn prepare_for_purge(&mut self, context: &mut Context) {
-        let is_purge = |wish: &Wish| {
+        let ends_boards = |wish: &Wish| {
             wish.intent.is_none()
-                && matches!(&wish.goal, Goal::Act(Action::Purge(boards)) if !boards.is_empty())
+                && (matches!(&wish.goal, Goal::Act(Action::Purge(boards)) if !boards.is_empty())
+                    || matches!(wish.goal, Goal::Act(Action::Detach { .. })))
         };
-        self.wish_ids(is_purge).into_iter().for_each(|id| self.accept_rules_for(context, id));
+        self.wish_ids(ends_boards).into_iter().for_each(|id| self.accept_rules_for(context, id));
     }
 
     /// Ends the wish if the user is no admin.

@@ -26,7 +26,7 @@ pub(crate) struct Visit {
     seeks_at: Option<RelayId>,
     denier: Option<RelayId>,
     question: Option<Question>,
-    retry: Retry,
+    pub(super) retry: Retry,
     is_roster_confirmed: bool,
     /// Only the successor's add is left, which may take long and must keep no other group's removal waiting.
     pub is_user_out: bool,
@@ -175,7 +175,7 @@ impl Group {
     }
 
     /// A witness that names a newer epoch makes the device fetch it, and counts from then on.
-    fn confirm_roster(&self, context: &mut Context, visit: &mut Visit) -> bool {
+    pub(super) fn confirm_roster(&self, context: &mut Context, visit: &mut Visit) -> bool {
         let (topic, epoch, host) = (Topic::of_group(self.id()), self.info().epoch, &mut *context.host);
         if visit.is_roster_confirmed {
             return true;

@@ -434,6 +434,7 @@ impl Group {
         if wish.was_forestalled || matches!(part, Part::Committed { .. } | Part::PartlyAdded { .. }) {
             self.handle_added(context, id, &wish);
         }
+        self.pass_to_followers(context, &wish, &part);
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
             self.rebase_joins_after(context.host, id);

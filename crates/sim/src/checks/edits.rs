@@ -103,6 +103,20 @@ impl Edits {
             && lost.any(|(_, update)| filled.add(update.clone()).is_ok() && !filled.is_missing_dependencies())
     }
 
+    /// One of the wanted edits that is saved, and that would change this board.
+    pub fn saved_and_lacked_by(
+        &self,
+        state: &BoardState,
+        is_wanted: impl Fn(&Made) -> bool,
+    ) -> Option<&Made> {
+        let saved =
+            self.made.iter().zip(&self.updates).filter(|(made, _)| made.state == Some(EditState::Saved));
+        saved
+            .filter(|(made, _)| is_wanted(made))
+            .find(|(_, update)| state.news_in(update) != Ok(None))
+            .map(|it| it.0)
+    }
+
     pub fn epochs_with_saved_edits(&self, group: GroupId) -> impl Iterator<Item = u64> {
         let saved = self
             .made

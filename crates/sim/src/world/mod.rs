@@ -10,6 +10,7 @@ mod devices;
 mod faults;
 mod line;
 mod maps;
+mod moving;
 mod network;
 mod node_disk;
 mod nodes;

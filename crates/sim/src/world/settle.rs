@@ -173,6 +173,7 @@ impl World {
             }
             self.unmet_epochs(group, &members)?;
             self.unmet_purges(group, &members)?;
+            self.unmet_moves(group, &members)?;
             boards.iter().try_for_each(|board| self.unmet_board(*board, &members))?;
             self.unmet_keys(group, &members)?;
             boards.iter().try_for_each(|board| self.unmet_copies(Topic::Board(*board)))?;

@@ -49,6 +49,14 @@ pub enum Command {
         #[arg(value_name = "BOARD", required = true)]
         board_ids: Vec<BoardId>,
     },
+    /// Move a further board to a group of its own, with its attachments and versions, and print that group's id
+    Detach {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        /// Let the space's members keep access, in this role at most, and have the new group follow their changes
+        #[arg(long, value_name = "ROLE")]
+        inherit: Option<board_list::Inherited>,
+    },
     /// Change a board's title
     Rename {
         #[arg(value_name = "BOARD")]
@@ -129,6 +137,7 @@ impl Command {
             Command::Trash { board_id } => board_list::edit(session, board_id, Group::trash_board).await,
             Command::Untrash { board_id } => board_list::edit(session, board_id, Group::untrash_board).await,
             Command::Purge { board_ids } => board_list::purge(session, &board_ids).await,
+            Command::Detach { board_id, inherit } => board_list::detach(session, board_id, inherit).await,
             Command::Rename { board_id, title } => board_list::rename(session, board_id, &title).await,
             Command::Set { board_id, key, value } => {
                 edit(session, board_id, key_edit(key, Some(value))).await

@@ -1,7 +1,7 @@
 //! Making, naming, listing and ending a group's boards.
 
 use serde_json::json;
-use tessellate_sdk::{BoardId, BoardKey, Error, Group, GroupId};
+use tessellate_sdk::{BoardId, BoardKey, Error, Group, GroupId, Role};
 
 use super::session::{Session, drain, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
@@ -44,6 +44,21 @@ pub async fn purge(session: &Session, ids: &[BoardId]) -> anyhow::Result<()> {
     session.confirm(drain(&group)).await
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Inherited {
+    Viewer,
+    Editor,
+}
+
+pub async fn detach(session: &Session, id: BoardId, inherit: Option<Inherited>) -> anyhow::Result<()> {
+    let inherit = inherit.map(|role| match role {
+        Inherited::Viewer => Role::Viewer,
+        Inherited::Editor => Role::Editor,
+    });
+    let group = session.prepare_list(id.group).await?;
+    output::line(session.confirm(group.detach_board(id.key, inherit)).await?.id())
+}
+
 pub async fn print(session: &Session, group: GroupId, format: Format, is_trash: bool) -> anyhow::Result<()> {
     let group = session.client.group(group);
     let synced = async {
@@ -54,7 +69,9 @@ pub async fn print(session: &Session, group: GroupId, format: Format, is_trash: 
     print_own_copy(synced.await, || {
         let boards = if is_trash { group.trashed_boards()? } else { group.boards()? };
         let rows = boards.into_iter().map(|info| {
-            json!({ "id": info.id, "title": info.title, "updated": info.updated_unix_s, "unread": info.is_unread })
+            let mut row = json!({ "id": info.id, "title": info.title, "updated": info.updated_unix_s, "unread": info.is_unread });
+            info.moved_to.into_iter().for_each(|to| row["moved_to"] = json!(to));
+            row
         });
         format.table(&["id", "updated", "unread", "title"], rows)
     })

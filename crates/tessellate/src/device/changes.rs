@@ -97,6 +97,7 @@ fn describe(asked: &Asked) -> String {
         Asked::CreateGroup => "group create".into(),
         Asked::LinkDevice => "device link".into(),
         Asked::RenameDevice => "device rename".into(),
+        Asked::Detach { to } => format!("board detach, to {to}"),
         Asked::PurgeBoards { count } => format!("board purge, of {count}"),
         Asked::Join => "invite join".into(),
         Asked::CreateInvite { invite, role, .. } => format!("invite create {invite} {}", output::name(role)),

@@ -11,6 +11,7 @@ mod buckets;
 mod catching_up;
 mod commands;
 mod damaged_stores;
+mod detaching;
 mod devices;
 mod durability;
 mod failing_disks;

@@ -158,7 +158,10 @@ export function makeCalls(
       lists.tell(space);
     },
     syncList: (space: SpaceId) => lists.sync(space),
-    flushSpace: (space: SpaceId) => lists.flush(driver.core.boardsWithWork(space)),
+    flushSpace: async (space: SpaceId) => {
+      await lists.flush(driver.core.boardsWithWork(space));
+      await driver.until((core) => !core.isMovingIn(space) || undefined);
+    },
     flushBoard: (board: BoardId, withSubdocuments: boolean) =>
       lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]),
     createBoards: (space: SpaceId, titles: string[]) =>
@@ -188,6 +191,14 @@ export function makeCalls(
       await lists.find(space, boards);
       await driver.outcome(once((core) => core.purgeBoards(space, boards)));
       lists.tell(space);
+    },
+    detachBoard: async (board: BoardId, space: SpaceId, inherit?: string) => {
+      await lists.find(space, [board]);
+      // Asking again does no harm, so a new host may.
+      driver.act((core) => core.detachBoard(board, inherit));
+      const to = await driver.until((core) => core.detachedTo(board));
+      lists.tell(space);
+      return to;
     },
     keepCurrent: (board: BoardId, isKept: boolean) =>
       stored(() => once((core) => core.keepCurrent(board, isKept))),

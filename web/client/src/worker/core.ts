@@ -66,6 +66,7 @@ export interface BoardStatus {
   /** The relays have yet to confirm the board itself. */
   creating: boolean;
   purged: boolean;
+  movedTo?: string;
   /** An outsider has been removed, or knows that it has not been added, or the board is purged. */
   standing: 'writer' | 'viewer' | 'joining' | 'outsider';
 }

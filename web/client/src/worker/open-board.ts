@@ -627,6 +627,7 @@ export class OpenBoard {
       writable: standing === 'writer',
       outsider: standing === 'outsider',
       purged: status.purged,
+      movedTo: status.movedTo,
       saveState,
       mayBeSaved,
       borrows: !!view.borrowed,

@@ -35,7 +35,7 @@ pub(crate) fn is_subdocument(key: BoardKey) -> bool {
     key.0[0] == UNLISTED && key != BoardKey::INDEX
 }
 
-pub(super) fn is_listable(key: BoardKey) -> bool {
+pub(crate) fn is_listable(key: BoardKey) -> bool {
     key != BoardKey::FIRST && key.0[0] != UNLISTED
 }
 
@@ -154,6 +154,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub(in crate::device) fn is_followed_index(&self, id: BoardId) -> bool {
         id.key == BoardKey::INDEX && self.spaces.indexes.contains_key(&id.group)
+    }
+
+    pub(in crate::device) fn title_of(&mut self, id: BoardId) -> String {
+        self.titles(id.group)
+            .and_then(|titles| titles.get(&id.key))
+            .map(|it| it.text.clone())
+            .unwrap_or_default()
     }
 
     /// `None` while the store loads them.

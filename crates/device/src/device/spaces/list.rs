@@ -28,6 +28,8 @@ pub struct BoardInfo {
     /// When it was made and by whom, by the word of an editor. `None` for a first board, and for one from before 0.8.
     pub created_unix_s: Option<u64>,
     pub created_by: Option<UserId>,
+    /// The group whose first board it has become. What is left here is in the trash.
+    pub moved_to: Option<GroupId>,
 }
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -82,6 +84,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 info.updated_unix_s = titled_unix_s;
             }
             (info.created_unix_s, info.created_by) = making.map(|it| (it.unix_s.min(today), it.user)).unzip();
+            let trashed_unix_s = self.core.context.moves.of(id).map(|it| it.unix_s).or(trashed_unix_s);
             BoardInfo { trashed_unix_s: trashed_unix_s.map(|unix_s| unix_s.min(today)), ..info }
         });
         [first].into_iter().chain(further).collect()
@@ -211,6 +214,7 @@ impl<S: Store, D: Document> Device<S, D> {
             trashed_unix_s: None,
             created_unix_s: None,
             created_by: None,
+            moved_to: self.moved_to(id),
         }
     }
 }

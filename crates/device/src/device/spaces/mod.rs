@@ -16,8 +16,8 @@ use tessellate_wire::{BoardId, GroupId, Map, RelaySigned, Set, Shards, Topic};
 
 use self::checks::Checks;
 use self::index::Index;
-pub(crate) use self::index::is_subdocument;
 pub use self::index::subdocument_board;
+pub(crate) use self::index::{is_listable, is_subdocument};
 pub use self::list::BoardInfo;
 use super::Device;
 use crate::reading::lists::Lists;

@@ -28,6 +28,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 "only a listed board other than the group's first can be in the trash".into(),
             ));
         }
+        if let Some(to) = self.moved_to(id) {
+            return if is_trashed { Ok(None) } else { Err(Error::Moved(to)) };
+        }
         self.check_known(id)?;
         let context = &mut self.core.context;
         let (client, today) = (context.rng.random(), context.calendar.best_guess());

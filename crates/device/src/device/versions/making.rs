@@ -254,7 +254,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.release_blob(id, blob)
     }
 
-    pub(super) fn edit_catalogue(&mut self, id: BoardId, change: Catalogue) {
+    pub(in crate::device) fn edit_catalogue(&mut self, id: BoardId, change: Catalogue) {
         if !change.is_empty() {
             self.push_edit(id, Bytes::from(change.into_update()), true);
         }

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod automatic;
+mod copying;
 mod giving_up;
 mod making;
 mod refused;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tessellate_wire::{BlobId, BoardId, Topic, UserId};
 
+pub(crate) use self::copying::VersionToCopy;
 use super::Device;
 use crate::blob::{self, Availability};
 use crate::board::Board;
@@ -118,7 +120,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if role == Some(Role::Admin) { Ok(()) } else { Err(VersionError::NotAdmin.into()) }
     }
 
-    fn catalogue(&self, id: BoardId) -> Catalogue {
+    pub(super) fn catalogue(&self, id: BoardId) -> Catalogue {
         self.boards.get(&id).map(Board::catalogue).unwrap_or_default()
     }
 

@@ -1,5 +1,6 @@
 //! What devices do in a group with many boards.
 
+mod detaching;
 mod kept_current;
 mod lists;
 mod members;

@@ -162,6 +162,9 @@ impl Session {
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
         self.confirm_postponed_in(board.group().id()).await?;
         self.confirm(board.sync()).await?;
+        if let Some(to) = board.status()?.moved_to {
+            crate::output::note(format!("note: this is an old copy, since the board has moved to {to}"));
+        }
         self.confirm(drain(board.group())).await?;
         let Some(relay) = board.status()?.claimed_by else { return Ok(()) };
         // It may be the only honest relay with a saved edit.
@@ -346,7 +349,7 @@ async fn sync_and_flush(group: &Group) -> Result<(), Error> {
 /// Waits until earlier edits are saved or refused. A refusal is no fault of this command, and is noted at its end.
 pub async fn drain(group: &Group) -> Result<(), Error> {
     match group.flush().await {
-        Err(Error::EditRefused) => Ok(()),
+        Ok(()) | Err(Error::EditRefused) => group.flush_moves().await,
         flushed => flushed,
     }
 }

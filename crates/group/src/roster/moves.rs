@@ -1,0 +1,77 @@
+//! Where a space's detached boards have gone.
+//!
+//! This is in the roster, and not in the index, so that no editor or relay can hide from an admin which groups a
+//! removal has to reach.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash};
+
+use super::{Draft, Roster, can_be_purged};
+use crate::{Reason, Role};
+
+/// In a group's life. Each is in every Welcome.
+pub const MAX_MOVES: usize = 1000;
+
+pub type Moves = BTreeMap<BoardKey, Move>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The group whose first board it has become.
+    pub to: GroupId,
+    /// If that group *follows* the space: the highest role there of the space's editors and viewers.
+    pub inherit: Option<Role>,
+    pub unix_s: u64,
+}
+
+impl Role {
+    /// In a group that follows the space. Admins stay admins, since they have to take removals there.
+    pub fn inherited(self, at_most: Role) -> Role {
+        if self == Role::Admin { self } else { self.min(at_most) }
+    }
+}
+
+impl Roster {
+    /// `None` if there are none.
+    pub fn moves(&self) -> Option<&Moves> {
+        Some(&self.sixth()?.moves).filter(|moves| !moves.is_empty())
+    }
+
+    /// Stands for the users, their roles and the owner.
+    pub fn members_hash(&self) -> Hash {
+        Hash::of("tessellate members", &(Vec::from_iter(self.users()), self.owner()))
+    }
+}
+
+impl Draft<'_> {
+    /// A removal that came before this did not know of the new group, so its members must be those that the author saw.
+    pub(super) fn detach(
+        &mut self,
+        author: DeviceId,
+        board: BoardKey,
+        (to, inherit): (GroupId, Option<Role>),
+        members: Hash,
+    ) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        if !can_be_purged(board) || to == self.roster.group() || inherit == Some(Role::Admin) {
+            return Err(Reason::NotAllowed);
+        }
+        let has_same_members = members == self.roster.members_hash();
+        let moves = &mut self.roster.standing.sixth.as_mut().ok_or(Reason::NotAllowed)?.moves;
+        if moves.contains_key(&board) || !has_same_members {
+            return Err(Reason::Superseded);
+        } else if moves.len() >= MAX_MOVES {
+            return Err(Reason::TooLarge);
+        }
+        moves.insert(board, Move { to, inherit, unix_s: self.unix_s });
+        Ok(())
+    }
+
+    pub(super) fn end_following(&mut self, author: DeviceId, follower: GroupId) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        let moves = &mut self.roster.standing.sixth.as_mut().ok_or(Reason::NotAllowed)?.moves;
+        moves.values_mut().filter(|it| it.to == follower).for_each(|it| it.inherit = None);
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Taking a space's changes of members to the groups that *follow* it, which are those of its detached boards.
+//!
+//! The device that has made the change does it, as a further part of that change. Only the roles that are wanted are
+//! stored. Each follower works out from its roster what is left to do, so a restart comes to the same.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_group::{Action, MAX_MOVES};
+use tessellate_wire::{BoardKey, GroupId, Hash, UserId};
+
+use super::changes::Part;
+use super::group::{FollowerVisit, Goal};
+use super::{Asked, ChangeId, Error, Host, Membership, Refused, Role};
+use crate::rows::Table;
+
+/// By space.
+#[derive(Default)]
+pub(super) struct Followings(pub BTreeMap<GroupId, Following>);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Following {
+    /// In the space, of the users whom the changes concern.
+    pub roles: BTreeMap<UserId, Option<Role>>,
+    /// Each with the role that it passes on.
+    pub followers: BTreeMap<GroupId, Role>,
+    /// Each with its first user, and whether it may take a right away.
+    pub changes: BTreeMap<ChangeId, (UserId, bool)>,
+    /// The followers that are left. `None` until they have been woken.
+    #[serde(skip)]
+    pub visits: Option<BTreeMap<GroupId, FollowerVisit>>,
+    #[serde(skip)]
+    pub failure: Option<Refused>,
+    #[serde(skip)]
+    pub deleted: Vec<GroupId>,
+    #[serde(skip)]
+    pub is_unstored: bool,
+}
+
+impl Followings {
+    pub fn open(host: &dyn Host) -> Followings {
+        Followings(host.rows().all(Table::Followings).into_iter().collect())
+    }
+
+    pub fn involve(&self, group: GroupId) -> bool {
+        self.0.values().flat_map(|it| &it.visits).any(|visits| visits.contains_key(&group))
+    }
+}
+
+impl Membership {
+    /// Fails unless the space could name one more detached board. Returns what [`Self::name_move`] needs.
+    pub fn check_move(&mut self, host: &mut impl Host, space: GroupId) -> Result<Hash, Error> {
+        self.check_rules_for(host, &Action::EndFollowing(space), "a board can be detached")?;
+        let roster = self.roster(host, space).ok_or(Error::NotMember)?;
+        if roster.moves().is_some_and(|moves| moves.len() >= MAX_MOVES) {
+            return Err(Refused::from(tessellate_group::Reason::TooLarge).into());
+        }
+        Ok(roster.members_hash())
+    }
+
+    /// Says in the space where a board has gone. It is refused unless the space still has these members.
+    pub fn name_move(
+        &mut self,
+        host: &mut impl Host,
+        (space, board): (GroupId, BoardKey),
+        (to, inherit): (GroupId, Option<Role>),
+        members: Hash,
+    ) -> Result<ChangeId, Error> {
+        let goal = Goal::Act(Action::Detach { board, to, inherit, members });
+        self.pursue(host, space, Asked::Detach { to }, [goal])
+    }
+
+    /// Returns whether there are groups to advance again.
+    pub(super) fn advance_followings(&mut self, host: &mut dyn Host) -> bool {
+        let (mut has_touched, mut ended) = (false, Vec::new());
+        for (space, following) in &mut self.shared.followings.0 {
+            if std::mem::take(&mut following.is_unstored) {
+                host.rows_mut().put(Table::Followings.of(space), following);
+            }
+            let all = || following.followers.keys().map(|id| (*id, FollowerVisit::default())).collect();
+            let visits = following.visits.get_or_insert_with(all);
+            for (id, visit) in visits.iter_mut() {
+                let lodged = self.groups.get(*id).map_or(0, |group| group.lodged_changes());
+                if !visit.is_awake && self.shared.changes.count_in(*id) <= lodged {
+                    self.groups.touch_or_add(*id);
+                    (visit.is_awake, has_touched) = (true, true);
+                }
+            }
+            ended.extend(visits.is_empty().then_some(*space));
+        }
+        ended
+            .into_iter()
+            .fold(has_touched, |has_touched, space| self.end_following(host, space) | has_touched)
+    }
+
+    fn end_following(&mut self, host: &mut dyn Host, space: GroupId) -> bool {
+        let Some(following) = self.shared.followings.0.remove(&space) else { return false };
+        host.rows_mut().delete(Table::Followings.of(&space));
+        for (change, (user, takes_away)) in following.changes {
+            let part = match following.failure.clone() {
+                None => Part::Done,
+                Some(why) if takes_away => Part::Refused(why),
+                Some(why) => Part::NotAdded { user, why },
+            };
+            self.shared.events.extend(self.shared.changes.end_part(host, change, part));
+        }
+        // Later admins never get into a deleted group, and could not tell that it is one.
+        let Some(group) = self.groups.touch(space).filter(|it| it.info().role == Some(Role::Admin)) else {
+            return true;
+        };
+        for follower in following.deleted {
+            group.wish(&mut self.shared.with(host), Goal::Act(Action::EndFollowing(follower)), None);
+        }
+        true
+    }
+}

@@ -1,0 +1,164 @@
+//! The two ends of [following](crate::following): a space's change that has to be passed on, and a follower's share.
+
+use std::collections::BTreeMap;
+
+use tessellate_group::{Action, Reason, Role, Subject};
+use tessellate_wire::{Time, UserId};
+
+use super::offboarding::Visit;
+use super::wishes::Wish;
+use super::{Context, Goal, Group};
+use crate::changes::Part;
+use crate::refused::NOT_FOLLOWED;
+use crate::{Asked, Change, Error, Refused, Status};
+
+/// Another admin's changes can supersede these.
+const MAX_ATTEMPTS: u8 = 3;
+
+#[derive(Default)]
+pub(crate) struct FollowerVisit {
+    /// It is not while it waits for changes in the follower to end.
+    pub is_awake: bool,
+    has_sought: bool,
+    confirming: Visit,
+    attempts: u8,
+}
+
+enum Step {
+    Waiting(Option<Time>),
+    Done,
+    Deleted,
+    Failed(String),
+}
+
+impl Group {
+    /// Call it before the wish's part ends.
+    pub(super) fn pass_to_followers(&mut self, context: &mut Context, wish: &Wish, part: &Part) {
+        let (user, takes_away) = match wish.goal {
+            Goal::Add { user, .. } => (user, false),
+            Goal::Act(Action::SetOwner(user)) => (user, false),
+            Goal::Act(Action::SetRole { user, role }) => (user, role < Role::Admin),
+            Goal::Act(Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user)) => (user, true),
+            Goal::Act(Action::Leave) => (context.account.identity().user(), true),
+            _ => return,
+        };
+        let space = self.id();
+        let Some(roster) = self.replica.as_ref().map(|replica| replica.member.roster()) else { return };
+        let moves = roster.moves().into_iter().flat_map(BTreeMap::values);
+        let followers = BTreeMap::from_iter(moves.filter_map(|it| Some((it.to, it.inherit?))));
+        // The device that has removed the user may have been lost halfway.
+        let is_repeat = takes_away
+            && roster.role(context.account.identity().user()) == Some(Role::Admin)
+            && roster.role(user).is_none()
+            && roster.has_changed_since(Subject::Removal(user), 0);
+        if followers.is_empty() || matches!(part, Part::Refused(_) | Part::NotAdded { .. }) && !is_repeat {
+            return;
+        }
+        let following = context.followings.0.entry(space).or_default();
+        following.roles.insert(user, roster.role(user));
+        (following.followers, following.visits, following.failure) = (followers, None, None);
+        following.is_unstored = true;
+        if let Some(change) = wish.change.filter(|_| !wish.is_leave())
+            && following.changes.insert(change, (user, takes_away)).is_none()
+        {
+            context.changes.add_part(context.host, change);
+        }
+    }
+
+    pub(super) fn advance_followings(&mut self, context: &mut Context) -> Option<Time> {
+        let (id, mut deadline) = (self.id(), None);
+        let mut open = std::mem::take(&mut context.followings.0);
+        for following in open.values_mut() {
+            let Some(visits) = &mut following.visits else { continue };
+            let Some(visit) = visits.get_mut(&id).filter(|visit| visit.is_awake) else { continue };
+            match self.follow(context, &following.roles, following.followers[&id], visit) {
+                Step::Waiting(at) => {
+                    deadline = deadline.into_iter().chain(at).min();
+                    continue;
+                }
+                Step::Done => {}
+                Step::Deleted => following.deleted.push(id),
+                Step::Failed(why) => following.failure = Some(Refused(format!("{NOT_FOLLOWED} {id}: {why}"))),
+            }
+            visits.remove(&id);
+        }
+        context.followings.0 = open;
+        deadline
+    }
+
+    fn follow(
+        &mut self,
+        context: &mut Context,
+        roles: &BTreeMap<UserId, Option<Role>>,
+        inherit: Role,
+        visit: &mut FollowerVisit,
+    ) -> Step {
+        let own = context.account.identity().user();
+        match self.info().status {
+            _ if self.info().needs_upgrade => return Step::Failed(Error::NeedsUpgrade.to_string()),
+            Status::Deleted => return Step::Deleted,
+            Status::Member if self.has_lapsed(context.host) => return Step::Deleted,
+            Status::Member => {}
+            Status::Joining | Status::Removed if !std::mem::replace(&mut visit.has_sought, true) => {
+                self.sync();
+                return Step::Waiting(Some(context.host.clock().now));
+            }
+            Status::Joining | Status::Removed if !self.is_in_step() || self.awaits_seat() => {
+                return Step::Waiting(None);
+            }
+            _ => return Step::Failed(Error::NotMember.to_string()),
+        }
+        // Its relay could otherwise hide that the user is in.
+        if !self.confirm_roster(context, &mut visit.confirming) {
+            return Step::Waiting(Some(visit.confirming.retry.at()));
+        } else if self.catch_up.is_behind() {
+            return Step::Waiting(None);
+        } else if context.changes.count_in(self.id()) > self.lodged_changes() {
+            visit.is_awake = false;
+            return Step::Waiting(None);
+        }
+        let (is_kept, is_leaving) = (self.is_kept(), self.info().is_leaving);
+        let Some(roster) = self.member(context.host, context.account).map(|it| it.roster()) else {
+            return Step::Failed("its state cannot be loaded".into());
+        };
+        let lacking = |(&user, role): (&UserId, &Option<Role>)| match (
+            roster.role(user),
+            role.map(|role| role.inherited(inherit)),
+        ) {
+            (held, wanted) if held == wanted => None,
+            (_, None) if user == own => (!is_leaving).then_some(Change::Leave),
+            (_, None) => Some(Change::Remove { user }),
+            (None, Some(role)) => Some(Change::Add { users: vec![user], role }),
+            (_, Some(role)) => Some(Change::SetRole { user, role }),
+        };
+        let mut changes = Vec::from_iter(roles.iter().filter_map(lacking));
+        // Those that concern this user come last, since they take its right to make the others.
+        changes.sort_by_key(|it| {
+            matches!(it, Change::Leave) || matches!(it, Change::SetRole { user, .. } if *user == own)
+        });
+        if changes.is_empty() {
+            return Step::Done;
+        } else if is_kept && roster.owner() != Some(own) {
+            return Step::Failed(Reason::Deleted.to_string());
+        } else if roster.role(own) != Some(Role::Admin) && changes != [Change::Leave] {
+            return Step::Failed(Reason::NotAllowed.to_string());
+        } else if visit.attempts == MAX_ATTEMPTS {
+            return Step::Failed("it has refused the change".into());
+        }
+        (visit.attempts, visit.is_awake) = (visit.attempts + 1, false);
+        changes.into_iter().for_each(|change| self.ask_for(context, change));
+        Step::Waiting(Some(context.host.clock().now))
+    }
+
+    /// As a change of its own, whose outcome waits until relays enforce it.
+    fn ask_for(&mut self, context: &mut Context, change: Change) {
+        let goal = match change {
+            Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
+            Change::Add { ref users, role } => Goal::Add { user: users[0], role },
+            Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
+            _ => Goal::Act(Action::Leave),
+        };
+        let change = context.changes.start(context.host, Some(self.id()), Asked::Change(change));
+        self.wish(context, goal, Some(change));
+    }
+}

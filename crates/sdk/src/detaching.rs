@@ -1,0 +1,21 @@
+//! Moving a board to a group of its own.
+
+use crate::{BoardId, BoardKey, Group, Result, Role};
+
+impl Group {
+    /// For an admin. Moves a further board, with its attachments and versions, to a new group that has this one's
+    /// owner. With `inherit` that has this one's members too, in that role at most, and follows their changes.
+    /// It goes on if the call is dropped or the device restarts, and asking again gives the same group.
+    pub async fn detach_board(&self, key: BoardKey, inherit: Option<Role>) -> Result<Group> {
+        let (id, shared) = (BoardId { group: self.id, key }, &self.client.shared);
+        shared.act(|state| Ok(state.device.detach_board(id, inherit)?))?;
+        Ok(self.client.group(shared.wait_for(|state| Ok(state.device.detached_to(id)?)).await?))
+    }
+
+    /// Waits until the device has finished detaching boards of this group, and has taken its own last edits of those
+    /// that have moved to their new groups.
+    pub async fn flush_moves(&self) -> Result<()> {
+        let has_ended = |device: &crate::shared::Core| device.moving_boards().all(|id| id.group != self.id);
+        self.client.shared.wait_for(|state| Ok(has_ended(&state.device).then_some(()))).await
+    }
+}

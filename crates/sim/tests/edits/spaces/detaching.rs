@@ -1,0 +1,321 @@
+//! Moving a board to a group of its own.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+use tessellate_device::membership::{Change, Role, Status};
+use tessellate_device::{Code, Error, Event, VersionId};
+use tessellate_sim::{Dev, Setup, World, ms, relay};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Rng};
+
+use super::{create_boards, list, visit, write_and_close};
+use crate::versions::answer;
+use crate::{add_member, await_key, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn with_board(seed: u64) -> (World, [Dev; 2], GroupId, BoardId) {
+    let mut world = World::with(Setup::new(seed));
+    let ([ann, bob], group) = team(&mut world);
+    let board = create_boards(&mut world, ann, group, 1)[0];
+    (world, [ann, bob], group, board)
+}
+
+#[track_caller]
+fn await_end(world: &mut World, admin: Dev, board: BoardId) -> Result<GroupId, Error> {
+    world.run_until("the move has ended", |world| world.device(admin).detached_to(board) != Ok(None));
+    world.device(admin).detached_to(board).map(Option::unwrap)
+}
+
+#[track_caller]
+fn detach(world: &mut World, admin: Dev, board: BoardId, inherit: Option<Role>) -> GroupId {
+    world.detach(admin, board, inherit).unwrap();
+    await_end(world, admin, board).unwrap()
+}
+
+fn role_in(world: &mut World, witness: Dev, group: GroupId, device: Dev) -> Option<Role> {
+    let members = world.act(witness, |core| core.with_membership(|groups, host| groups.members(host, group)));
+    members.iter().find(|it| it.user == world.user(device)).map(|it| it.role)
+}
+
+fn open_synced(world: &mut World, device: Dev, board: BoardId) {
+    world.open(device, board);
+    world.run_until("it is synced", |world| world.device(device).board_status(board).is_synced);
+}
+
+fn attachment(world: &mut World, device: Dev, board: BoardId, blob: BlobId) -> Result<Vec<u8>, Error> {
+    answer(world, device, |core| core.attachment(board, blob))
+}
+
+fn versions(world: &mut World, device: Dev, board: BoardId) -> Vec<VersionId> {
+    open_synced(world, device, board);
+    world.act(device, |core| core.versions(board)).unwrap().iter().map(|it| it.id).collect()
+}
+
+fn live_groups(world: &World, device: Dev) -> usize {
+    world.device(device).membership().groups().filter(|info| info.status == Status::Member).count()
+}
+
+#[test]
+fn a_board_moves_with_its_files_and_versions_and_a_guest_gets_nothing_else() {
+    let (mut world, [ann, bob], space, board) = with_board(1);
+    open_synced(&mut world, bob, board);
+    let large = Vec::from_iter((0..4_000_000u32).map(|it| (it % 251) as u8));
+    let [kept, removed] =
+        [&large[..], b"removed"].map(|it| world.act(bob, |core| core.add_attachment(board, it)).unwrap());
+    let version = answer(&mut world, bob, |core| core.save_version(board, "draft")).unwrap();
+    world.run_for(MINUTE);
+    world.act(bob, |core| core.remove_attachment(board, removed)).unwrap();
+    world.set(bob, board, "second", "1");
+    world.run_for(ms(2_000));
+
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    let new = own.first_board();
+    assert_eq!(detach(&mut world, ann, board, Some(Role::Editor)), own, "a repeat makes no group");
+    assert_eq!(world.group(ann, own).unwrap().title, "board 0");
+    assert_eq!(list(&mut world, ann, space).len(), 1);
+    assert_eq!(world.act(ann, |core| core.trashed_boards(space))[0].moved_to, Some(own));
+    assert!(world.events(bob).contains(&Event::Moved { board, to: own }));
+
+    let guest = add_member(&mut world, ann, own, 2, Role::Editor);
+    assert_eq!(visit(&mut world, guest, new), ["first", "second"]);
+    assert_eq!(attachment(&mut world, guest, new, kept), Ok(large));
+    assert_eq!(versions(&mut world, guest, new), []);
+    assert_eq!(attachment(&mut world, guest, new, removed), Err(Error::NoSuchAttachment));
+    assert!(!world.is_member(guest, space));
+
+    assert_eq!(versions(&mut world, bob, new), [version]);
+    let update = answer(&mut world, bob, |core| core.prepare_restore(new, version)).unwrap();
+    world.act(bob, |core| core.apply_difference(new, Some(update))).unwrap();
+    world.run_for(ms(5_000));
+    assert_eq!(visit(&mut world, guest, new), ["first"]);
+    open_synced(&mut world, guest, new);
+    assert_eq!(attachment(&mut world, guest, new, removed), Ok(b"removed".into()));
+    world.settle();
+}
+
+#[test]
+fn a_version_stays_closed_to_a_colleague_who_joined_the_space_after_it() {
+    let (mut world, [ann, _], space, board) = with_board(2);
+    open_synced(&mut world, ann, board);
+    let version = answer(&mut world, ann, |core| core.save_version(board, "draft")).unwrap();
+    let cat = add_member(&mut world, ann, space, 2, Role::Editor);
+    let new = detach(&mut world, ann, board, Some(Role::Editor)).first_board();
+    assert_eq!(versions(&mut world, ann, new), [version]);
+    assert_eq!(versions(&mut world, cat, new), []);
+    world.settle();
+}
+
+#[test]
+fn a_colleague_who_has_it_open_or_was_offline_loses_nothing() {
+    for is_closed in [false, true] {
+        let (mut world, [ann, bob], _, board) = with_board(3);
+        open_synced(&mut world, bob, board);
+        world.isolate(bob);
+        world.set(bob, board, "offline", "1");
+        let file = world.act(bob, |core| core.add_attachment(board, b"offline")).unwrap();
+        if is_closed {
+            world.close(bob, board);
+            world.run_for(ms(500));
+            world.restart(bob);
+        }
+        let new = detach(&mut world, ann, board, Some(Role::Editor)).first_board();
+        world.open(ann, new);
+        world.heal();
+        await_key(&mut world, ann, new, "offline");
+        assert_eq!(attachment(&mut world, ann, new, file), Ok(b"offline".into()));
+        world.run_for(MINUTE);
+        write_and_close(&mut world, bob, board, "unaware");
+        assert!(world.device(bob).has_unsaved_work());
+        await_key(&mut world, ann, new, "unaware");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_private_board_has_only_the_owner_and_the_old_one_takes_no_more_edits() {
+    let (mut world, [ann, bob], space, board) = with_board(4);
+    let [company] = world.add_users();
+    world.commit(ann, space, Change::SetOwner { user: world.user(company) });
+    open_synced(&mut world, bob, board);
+    world.isolate(bob);
+    world.set(bob, board, "offline", "1");
+    let own = detach(&mut world, ann, board, None);
+    assert_eq!(world.group(ann, own).unwrap().owner, Some(world.user(company)));
+    world.heal();
+    world.run_for(MINUTE);
+    assert!(!world.is_member(bob, own));
+    assert_eq!(world.try_set(bob, board, "late", "1"), Err(Error::Moved(own)));
+    assert_eq!(world.detach(ann, board, Some(Role::Editor)), Err(Error::Moved(own)));
+    detach(&mut world, ann, board, None);
+    assert_eq!(visit(&mut world, company, own.first_board()), ["first", "offline"]);
+    world.settle();
+}
+
+#[test]
+fn a_call_that_is_not_allowed_or_names_no_further_board_changes_nothing() {
+    let (mut world, [ann, bob], space, board) = with_board(5);
+    let ([stranger], unknown) = (world.add_users(), BoardId { group: space, key: BoardKey([7; 16]) });
+    for (device, board, inherit, code) in [
+        (bob, board, None, Code::NotAllowed),
+        (stranger, board, None, Code::NotMember),
+        (ann, board, Some(Role::Admin), Code::Invalid),
+        (ann, space.first_board(), None, Code::Invalid),
+        (ann, space.index(), None, Code::Invalid),
+        (ann, unknown, None, Code::NotFound),
+    ] {
+        assert_eq!(world.detach(device, board, inherit).map_err(|error| error.code()), Err(code));
+    }
+    world.settle();
+    assert_eq!((live_groups(&world, ann), list(&mut world, ann, space).len()), (1, 2));
+}
+
+#[test]
+fn the_new_group_follows_hires_roles_removals_and_leaves_and_keeps_its_guests() {
+    let (mut world, [ann, bob], space, board) = with_board(6);
+    let own = detach(&mut world, ann, board, Some(Role::Viewer));
+    let guest = add_member(&mut world, ann, own, 2, Role::Editor);
+    let [cat, dan] = [3, 4].map(|seat| add_member(&mut world, ann, space, seat, Role::Editor));
+    assert_eq!([bob, cat].map(|it| role_in(&mut world, ann, own, it)), [Some(Role::Viewer); 2]);
+    world.commit(ann, space, Change::SetRole { user: world.user(cat), role: Role::Admin });
+    assert_eq!(role_in(&mut world, ann, own, cat), Some(Role::Admin));
+    world.run_for(ms(2_000));
+    world.commit(cat, space, Change::Remove { user: world.user(bob) });
+    assert_eq!(role_in(&mut world, cat, own, bob), None);
+    let mistaken = world.change(cat, space, Change::Remove { user: world.user(guest) });
+    assert!(world.await_outcome(cat, mistaken).is_err());
+    world.commit(dan, space, Change::Leave);
+    world.settle();
+    assert_eq!([dan, guest].map(|it| role_in(&mut world, ann, own, it)), [None, Some(Role::Editor)]);
+}
+
+#[test]
+fn a_removal_is_not_done_until_it_holds_in_the_new_group() {
+    let (mut world, [ann, bob], space, board) = with_board(7);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    // It has not heard of the move when it asks.
+    world.isolate(cat);
+    let removal = world.change(cat, space, Change::Remove { user: world.user(bob) });
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.heal();
+    world.run_until("it is out of the space", |world| !world.is_member(bob, space));
+    world.restart(cat);
+    world.await_outcome(cat, removal).unwrap();
+    assert_eq!(role_in(&mut world, cat, own, bob), None);
+
+    let dan = add_member(&mut world, ann, space, 3, Role::Editor);
+    world.commit(ann, own, Change::SetRole { user: world.user(cat), role: Role::Editor });
+    let removal = world.change(cat, space, Change::Remove { user: world.user(dan) });
+    let why = world.await_outcome(cat, removal).unwrap_err();
+    assert!(why.code() == Code::NotAllowed && why.0.contains(&own.to_string()), "{why}");
+    let again = world.change(ann, space, Change::Remove { user: world.user(dan) });
+    _ = world.await_outcome(ann, again);
+    assert_eq!(role_in(&mut world, ann, own, dan), None);
+    world.settle();
+}
+
+#[test]
+fn a_deleted_group_holds_up_no_later_admins_removal() {
+    let (mut world, [ann, bob], space, board) = with_board(8);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.commit(ann, own, Change::Delete);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    world.run_for(ms(2_000));
+    world.commit(cat, space, Change::Remove { user: world.user(bob) });
+    world.settle();
+}
+
+#[test]
+fn of_two_admins_one_moves_the_board_and_the_other_leaves_no_group_behind() {
+    let (mut world, [ann, bob], space, board) = with_board(9);
+    world.commit(ann, space, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    world.synced_list(bob, space);
+    [ann, bob].into_iter().for_each(|admin| world.detach(admin, board, Some(Role::Editor)).unwrap());
+    let ends = [ann, bob].map(|admin| await_end(&mut world, admin, board));
+    let own = world.device(ann).moved_to(board).unwrap();
+    assert!(ends.contains(&Ok(own)) && ends.contains(&Err(Error::Moved(own))), "{ends:?}");
+    world.settle();
+    assert_eq!([ann, bob].map(|it| live_groups(&world, it)), [2, 2]);
+}
+
+#[test]
+fn a_move_waits_for_a_majority() {
+    let (mut world, [ann, bob], _, board) = with_board(10);
+    (2..5).for_each(|seat| world.isolate(relay(seat)));
+    world.detach(ann, board, Some(Role::Editor)).unwrap();
+    write_and_close(&mut world, bob, board, "meanwhile");
+    world.run_for(MINUTE);
+    assert_eq!(world.device(ann).detached_to(board), Ok(None));
+    world.restart(ann);
+    world.heal();
+    let own = await_end(&mut world, ann, board).unwrap();
+    assert_eq!(visit(&mut world, ann, own.first_board()), ["first", "meanwhile"]);
+    world.settle();
+}
+
+fn play(seed: u64) {
+    let (rng, mut setup) = (&mut Rng::seed_from_u64(seed), Setup::new(seed));
+    setup.limits.snapshot_after_records = 8;
+    let mut world = World::with(setup);
+    let (devices @ [ann, bob, _, leaver], space) = team(&mut world);
+    world.commit(ann, space, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    let (boards, mut files, mut removals) =
+        (create_boards(&mut world, ann, space, 2), Vec::new(), Vec::new());
+    for step in 0..120 {
+        let (device, board) = (*devices.choose(rng).unwrap(), *boards.choose(rng).unwrap());
+        let (place, node) = (*world.places().choose(rng).unwrap(), *world.nodes().choose(rng).unwrap());
+        world.start(device);
+        match rng.random_range(0..24) {
+            0 | 1 => _ = world.detach(device, board, Some(Role::Editor)),
+            2 if step > 40 => {
+                let removal = world.try_change(device, space, Change::Remove { user: world.user(leaver) });
+                removals.extend(removal.map(|change| (device, change)));
+            }
+            3 | 4 if device != leaver => {
+                let file = world.act(device, |core| core.add_attachment(board, &[1; 100_000]));
+                files.extend(file.map(|blob| (device, board, blob)));
+            }
+            5 => _ = world.act(device, |core| core.save_version(board, "kept")),
+            6 => world.isolate(place),
+            7..=9 => world.heal(),
+            10 => world.power_off(place),
+            11 | 12 => world.start(node),
+            13 | 14 => world.close(device, board),
+            _ => {
+                world.open(device, board);
+                _ = world.try_set(device, board, &step.to_string(), "x");
+            }
+        }
+        world.run_for(ms(rng.random_range(0..600)));
+        for (remover, change) in
+            removals.clone().into_iter().filter(|(it, _)| world.is_running(*it)).collect::<Vec<_>>()
+        {
+            let info = world.device(remover).membership().change_info(change);
+            let is_done = info.is_some_and(|it| {
+                it.group == Some(space)
+                    && matches!(it.outcome, Some(Ok(_)))
+                    && format!("{:?}", it.asked).contains("Remove")
+            });
+            for own in Vec::from_iter(boards.iter().filter_map(|it| world.device(remover).moved_to(*it))) {
+                assert!(!is_done || role_in(&mut world, remover, own, leaver).is_none(), "seed {seed}");
+            }
+        }
+    }
+    world.settle();
+    for (author, board, blob) in files {
+        let is_saved = world.events(author).contains(&Event::AttachmentSaved { board, blob });
+        if let Some(own) = world.device(ann).moved_to(board).filter(|_| is_saved) {
+            assert_eq!(attachment(&mut world, ann, own.first_board(), blob).map(|it| it.len()), Ok(100_000));
+        }
+    }
+    for own in Vec::from_iter(boards.iter().filter_map(|it| world.device(ann).moved_to(*it))) {
+        assert_eq!(world.is_member(leaver, own), world.is_member(leaver, space), "seed {seed}");
+    }
+}
+
+#[test]
+fn moves_cross_edits_files_removals_and_faults() {
+    (0..24).into_par_iter().for_each(play);
+}
