@@ -216,6 +216,20 @@ test('a detached board keeps its attachments, and the edits of a colleague who h
   await becomes(ada.page, () => map.get('after'), 'the move');
 });
 
+test('a deleted account is out of the space, and the last admin cannot go', async () => {
+  const { ada, bo, space } = await team();
+  const end = ({ page }: User) =>
+    page.evaluate(() =>
+      client.deleteAccount(client.recoveryKey ?? '').then(
+        () => 'done',
+        (error: unknown) => (error as TessellateError).code,
+      ),
+    );
+  assert.deepEqual([await end(ada), await end(bo)], ['last-admin', 'done']);
+  const count = async (space: string) => (await client.space(space).members()).length;
+  await eventually(async () => assert.equal(await ada.page.evaluate(count, space), 1));
+});
+
 test('subdocuments sync once they are loaded, at any depth, and `whenSaved` covers them', async () => {
   const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
   const board = await createBoard(ada);

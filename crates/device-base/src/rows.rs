@@ -16,6 +16,8 @@ use crate::{Batch, Pair, Store, StoreError, census};
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub enum Table {
+    /// By change id: a deletion of the account that has yet to be sent.
+    Ending = b';',
     /// By space: the changes of members that have yet to reach the groups which follow it.
     Followings = b'<',
     /// By board: one that has moved or is being detached, and whose new group may lack something.
@@ -147,7 +149,7 @@ pub enum Table {
 
 impl Table {
     /// The byte of every table is among these.
-    pub const BYTES: std::ops::RangeInclusive<u8> = b'<'..=b'~';
+    pub const BYTES: std::ops::RangeInclusive<u8> = b';'..=b'~';
 
     /// What relays can supply again, or the device can do without.
     const REPLACEABLE: [Table; 25] = [

@@ -141,7 +141,8 @@ impl Directory {
             let disowned =
                 directory.holders().filter(|held| !by_user.trusts(&chain(&held.credential))).count();
             let confirmed = directory.trust.all().filter(|held| held.is_confirmed).count();
-            (trusted, disowned, confirmed, directory.steps.records().count())
+            let is_ending = directory.in_force().any(|(known, _)| known.ends_account());
+            (trusted, disowned, confirmed, directory.steps.records().count(), is_ending)
         };
         let (before, lists) = (summary(self), self.lists.len());
         self.insert([record], is_genuine);
@@ -214,7 +215,12 @@ impl Directory {
     }
 
     pub fn is_disowned(&self, credential: &Credential) -> bool {
-        !self.trust.revoked.trusts(&chain(credential))
+        self.ending().is_some() || !self.trust.revoked.trusts(&chain(credential))
+    }
+
+    /// The record that proves, all by itself, that the user has ended its account.
+    pub fn ending(&self) -> Option<&Bytes> {
+        self.trust.ending.as_ref()
     }
 
     /// Whether the standing revocations together say all that this one says.
@@ -348,7 +354,8 @@ impl Directory {
 
     /// Those that revocations name, but for handovers.
     pub fn revoked_devices(&self) -> Vec<DeviceId> {
-        let plain = self.trust.standing().map(|held| &held.revocation).filter(|known| !known.is_handover());
+        let standing = self.trust.standing().map(|held| &held.revocation);
+        let plain = standing.filter(|known| !known.is_handover() && !known.ends_account());
         plain.collect::<Revoked>().devices()
     }
 

@@ -11,6 +11,8 @@ use crate::Identity;
 pub const MAX_SPARED: usize = 128;
 /// Begins the name by which a recovery key is revoked. Only that key may sign a revocation of it.
 const RECOVERY_MARK: &[u8; 12] = b"recovery key";
+/// What a recovery key revokes to end its user. It is no key's name, so earlier releases take it to disown nobody.
+const ACCOUNT: DeviceId = DeviceId(*b"the whole account, for all time.");
 
 /// Disowns a device and all that it has linked or will link, but for the devices in `spared` and what they link.
 ///
@@ -48,6 +50,15 @@ impl Revocation {
         let room = MAX_SPARED.saturating_sub(spared.len());
         spared.extend(pardoned.into_iter().map(pardon_name).take(room));
         Revocation::sign(key, device, spared)
+    }
+
+    /// Ends the key's user for good, once relays have confirmed it.
+    pub fn of_account(recovery_key: &Identity) -> Revocation {
+        Revocation::sign(recovery_key, ACCOUNT, Vec::new())
+    }
+
+    pub fn ends_account(&self) -> bool {
+        self.device == ACCOUNT && self.is_by_user()
     }
 
     pub(crate) fn pardons(&self, device: DeviceId) -> bool {

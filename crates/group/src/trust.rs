@@ -19,6 +19,8 @@ pub(crate) struct Trust {
     handed_over: Revoked,
     standing: BTreeSet<Hash>,
     pub revoked: Revoked,
+    /// The record of a confirmed revocation that has ended the user.
+    pub ending: Option<Bytes>,
 }
 
 #[derive(Debug, Clone)]
@@ -68,6 +70,8 @@ impl Trust {
         self.standing = self.held.iter().filter(|(_, held)| stands(held)).map(|(hash, _)| *hash).collect();
         self.revoked = self.standing().map(|held| &held.revocation).collect();
         self.handed_over = handed_over;
+        let ending = self.all().find(|held| held.is_confirmed && held.revocation.ends_account());
+        self.ending = ending.map(|held| held.record.clone());
     }
 
     /// Under earlier releases, a handover's endorsements could be published after another has taken its place. Together they would spare neither
@@ -95,7 +99,7 @@ impl Trust {
     }
 
     pub fn trusts(&self, credential: &Credential) -> bool {
-        self.is_admitted(credential) && self.revoked.trusts(&chain(credential))
+        self.ending.is_none() && self.is_admitted(credential) && self.revoked.trusts(&chain(credential))
     }
 
     pub fn is_admitted(&self, credential: &Credential) -> bool {

@@ -59,6 +59,7 @@ pub enum Asked {
     Detach {
         to: GroupId,
     },
+    DeleteAccount,
 }
 
 impl ChangeInfo {

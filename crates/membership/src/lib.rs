@@ -13,6 +13,7 @@ mod confirming;
 mod device_list;
 mod devices;
 mod effects;
+mod ending;
 mod enrolment;
 mod following;
 mod group;
@@ -73,6 +74,7 @@ pub struct Membership {
     groups: Groups,
     unsent: BTreeMap<ChangeId, Unsent>,
     replacements: BTreeMap<ChangeId, Replacement>,
+    ending: Option<(ChangeId, ending::Ending)>,
 
     upkeep_at: Time,
     is_connected: bool,
@@ -150,7 +152,7 @@ impl Membership {
         self.shared.first_unsent = self.unsent.keys().next().copied();
         self.begin_offboardings(host);
         self.groups.advance(&mut self.shared.with(host));
-        while self.advance_followings(host) {
+        while self.advance_followings(host) | self.advance_ending(host) {
             self.groups.advance(&mut self.shared.with(host));
         }
         self.end_offboardings(host);
@@ -209,6 +211,7 @@ impl Membership {
             groups,
             unsent: Unsent::load_all(host),
             replacements: Replacement::load_all(host),
+            ending: ending::Ending::load(host),
             upkeep_at: Time::default(),
             is_connected: false,
             is_dated: false,

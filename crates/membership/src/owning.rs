@@ -71,7 +71,8 @@ impl Membership {
 impl Lookup {
     /// Fails unless a majority has said that the user exists.
     pub(super) fn require_user(&self) -> Result<(), Refused> {
-        let exists = self.directory.get().is_some_and(|found| !found.records().is_empty());
+        let exists =
+            self.directory.get().is_some_and(|found| !found.records().is_empty() && found.ending().is_none());
         if exists { Ok(()) } else { Err(Refused(format!("no user {} {HAS_PUBLISHED}", self.user))) }
     }
 }

@@ -25,6 +25,8 @@ pub enum Error {
     /// The device keeps it, and uploads it if it may write again.
     #[error("this device lost the right to write before the attachment was saved")]
     AttachmentRefused,
+    #[error("this user's account has been deleted")]
+    AccountDeleted,
     /// The link code or recovery key that the device was made from is of no use, and so is its storage.
     #[error(transparent)]
     TurnedDown(membership::DeviceStanding),
@@ -57,6 +59,7 @@ impl Error {
         match self {
             Error::NotMember => Code::NotMember,
             Error::ReadOnly => Code::NotAllowed,
+            Error::AccountDeleted => Code::Revoked,
             Error::Purged => Code::Purged,
             Error::Refused(reason) => membership::Refused(reason.clone()).code(),
             Error::EditRefused | Error::AttachmentRefused => Code::RefusedWork,

@@ -18,6 +18,7 @@ mod changes;
 mod client;
 mod detaching;
 mod driver;
+mod ending;
 mod error;
 mod event;
 mod group;

@@ -260,6 +260,15 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /**
+   * Leaves every group, deletes those that have no other member, and ends the user for good. It rejects with
+   * `last-admin`, and changes nothing, if other members would be left without one. Afterwards every device is revoked.
+   */
+  async deleteAccount(recoveryKey: string): Promise<void> {
+    check.text({ recoveryKey });
+    await this.tab.call('deleteAccount', recoveryKey);
+  }
+
+  /**
    * The recovery key wrapped under a secret, as text that the app's server can keep for {@link Options.signIn}.
    * Pass the key once {@link recoveryKey} no longer has it.
    */

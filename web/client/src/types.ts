@@ -181,7 +181,7 @@ export interface InviteTerms {
 /** The call that started a change. `unknown` was asked of a release that kept no description. */
 export type Asked =
   | { type: 'createBoard' | 'join' | 'rotateKeys' | 'replaceRecoveryKey' | 'leave' | 'delete' | 'unknown' }
-  | { type: 'undelete' }
+  | { type: 'undelete' | 'deleteAccount' }
   | { type: 'setOwner'; user: UserId }
   | { type: 'offboard'; user: UserId; successor?: UserId }
   | { type: 'add'; users: UserId[]; role: Role }

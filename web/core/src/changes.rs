@@ -35,6 +35,7 @@ enum Asked<'a> {
     SetName { name: &'a str },
     RotateKeys,
     ReplaceRecoveryKey,
+    DeleteAccount,
     Leave,
     Delete,
     Undelete,
@@ -96,6 +97,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
         match *asked {
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
+            membership::Asked::DeleteAccount => Asked::DeleteAccount,
             membership::Asked::PurgeBoards { count } => Asked::Purge { count },
             membership::Asked::Detach { to } => Asked::Detach { to },
             membership::Asked::Join => Asked::Join,

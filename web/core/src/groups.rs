@@ -220,6 +220,12 @@ impl Core {
             .0 as f64)
     }
 
+    #[wasm_bindgen(js_name = deleteAccount)]
+    pub fn delete_account(&mut self, key: &str) -> Result<f64> {
+        let key = key.parse()?;
+        Ok(self.device.with_membership(|membership, host| membership.delete_account(host, &key))?.0 as f64)
+    }
+
     #[wasm_bindgen(js_name = resumeRecovery)]
     pub fn resume_recovery(&mut self, key: &str) -> Result<()> {
         let key = key.parse()?;

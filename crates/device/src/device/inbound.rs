@@ -543,6 +543,9 @@ impl<S: Store, D: Document> Device<S, D> {
             let throttled = |board| Event::Throttled { board, refusal: refusal.clone() };
             core.context.events.extend(topic.board().map(throttled));
         }
+        if refusal == Refusal::Gone && topic == Topic::Keys(core.membership.identity().user()) {
+            core.membership.handle_directory_gone();
+        }
         if let (Refusal::Embargoed { epoch }, Topic::Board(id)) = (&refusal, topic) {
             core.context.refusals.by_board.entry(id).or_insert_with(|| refusal.clone());
             core.membership.handle_relay_epoch(&mut core.context, id.group, Some(*epoch));

@@ -43,6 +43,11 @@ impl Roster {
         writers().filter(move |(_, seat)| Some(seat.user) != absent)
     }
 
+    /// The last admin may not.
+    pub fn may_leave(&self, user: UserId) -> bool {
+        self.may_unmake(user, user).is_ok()
+    }
+
     /// Whether the asker may take the user's role, or its place, away. A group keeps an admin besides its owner,
     /// unless the owner wills otherwise. One without a seat could not act, so it does not count.
     pub(super) fn may_unmake(&self, asker: UserId, user: UserId) -> Result<(), Reason> {

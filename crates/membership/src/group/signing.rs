@@ -250,7 +250,7 @@ impl Group {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
                 self.load(context.host, context.account);
                 let Some((directory, _)) = self.directories.get(&user) else { return Ok(None) };
-                if directory.records().is_empty() {
+                if directory.records().is_empty() || directory.ending().is_some() {
                     self.directories.remove(&user);
                     return Err(Refused(format!("no user {user} {HAS_PUBLISHED}")));
                 }

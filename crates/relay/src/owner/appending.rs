@@ -77,7 +77,9 @@ impl<S: Store> Owner<S> {
             Topic::Blob(board, blob) => self.read_chunks(board, blob, records),
             Topic::Keys(user) => {
                 for bytes in records.iter() {
-                    self.carrying.inspect(&mut self.shared, user, bytes);
+                    if !self.shared.read_ending(*topic, bytes) {
+                        self.carrying.inspect(&mut self.shared, user, bytes);
+                    }
                 }
             }
             Topic::Lifts(group) => self.read_lifts(group),

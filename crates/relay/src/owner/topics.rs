@@ -40,7 +40,7 @@ pub struct TopicState {
     pub parked: Parked,
     /// What the rows of usage do not count yet.
     pub uncounted: Usage,
-    /// A blob that was freed, a topic of a purged board, or one that has no records. None may come from a peer.
+    /// A blob that was freed, a topic of a purged board or an ended user, or one that has no records. None may come from a peer.
     pub is_released: bool,
     /// A blob whose keeper has named objects that do not continue its logs here.
     pub needs_records: bool,

@@ -54,6 +54,8 @@ pub struct Checks {
     pub may_snapshots_be_wrong: bool,
     /// No writer gets snapshots wrong on purpose, and no relay gives logs other names or keeps blobs back.
     pub must_folds_agree: bool,
+    /// The users who have asked to delete their accounts.
+    pub ending: BTreeSet<tessellate_wire::UserId>,
     /// The boards that an admin has asked to detach.
     pub detached: BTreeSet<BoardId>,
     /// The boards that an admin has asked to purge.
@@ -80,6 +82,7 @@ impl Checks {
             do_lies_last: false,
             must_folds_agree: false,
             detached: BTreeSet::new(),
+            ending: BTreeSet::new(),
             doomed: BTreeSet::new(),
             epochs,
             is_snapshot_wrong: false,

@@ -7,6 +7,7 @@ mod buckets;
 mod cold_reads;
 mod device_disk;
 mod devices;
+mod ending;
 mod faults;
 mod line;
 mod maps;

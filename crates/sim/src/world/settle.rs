@@ -165,6 +165,7 @@ impl World {
 
     fn unmet(&mut self) -> Unmet {
         self.unmet_nodes()?;
+        self.unmet_endings()?;
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
             let boards = self.boards(group);

@@ -22,6 +22,7 @@ mod diagnosis;
 mod dialling;
 mod discarding;
 mod dormant;
+mod ended_accounts;
 mod entrances;
 mod evidence;
 mod failing_over;

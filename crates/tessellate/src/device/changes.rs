@@ -99,6 +99,7 @@ fn describe(asked: &Asked) -> String {
         Asked::RenameDevice => "device rename".into(),
         Asked::Detach { to } => format!("board detach, to {to}"),
         Asked::PurgeBoards { count } => format!("board purge, of {count}"),
+        Asked::DeleteAccount => "account delete".into(),
         Asked::Join => "invite join".into(),
         Asked::CreateInvite { invite, role, .. } => format!("invite create {invite} {}", output::name(role)),
         Asked::ReplaceRecoveryKey => "recovery-key replace".into(),

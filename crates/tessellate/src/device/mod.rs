@@ -5,6 +5,7 @@ mod attachment;
 mod board;
 mod board_list;
 mod changes;
+mod ending;
 mod group;
 mod invite;
 mod keys;
@@ -41,6 +42,8 @@ pub enum Command {
     Device(Family<account::DeviceCommand>),
     /// Replace the user's recovery key, or wrap it under a secret
     RecoveryKey(Family<account::RecoveryKeyCommand>),
+    /// End the user's account
+    Account(Family<ending::Command>),
     /// Create groups and change their members
     Group(Family<group::Command>),
     /// Remove a user from every group that this user owns
@@ -86,6 +89,9 @@ impl Command {
             }
             Command::Device(Family { command, session }) => command.run(&home, session).await,
             Command::RecoveryKey(Family { command, session }) => command.run(&home, session).await,
+            Command::Account(Family { command: ending::Command::Delete, session }) => {
+                ending::delete(&home, session).await
+            }
             Command::Group(Family { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }

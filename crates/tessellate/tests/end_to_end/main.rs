@@ -14,6 +14,7 @@ mod damaged_stores;
 mod detaching;
 mod devices;
 mod durability;
+mod ended_accounts;
 mod failing_disks;
 mod faulty_members;
 mod federation;

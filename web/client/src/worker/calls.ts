@@ -110,6 +110,9 @@ export function makeCalls(
     replaceRecoveryKey: async (current: string, next: string) => {
       await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },
+    deleteAccount: async (key: string) => {
+      await driver.outcome(once((core) => core.deleteAccount(key)));
+    },
     wrapRecoveryKey: (key: string, secret: Uint8Array) =>
       driver.act((core) => core.wrapRecoveryKey(key, secret)),
     resumeSignIn: (signIn: SignIn) => driver.act((core) => core.resumeSignIn(signIn)),

@@ -58,7 +58,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(Move { to, inherit, .. }) = self.core.context.moves.of(id) else { return Ok(()) };
         let may_join = || {
             let inherits = inherit == Some(Role::Editor) || inherit.is_some() && self.is_admin_of(id.group);
-            inherits && (self.core.context.moves.jobs.contains_key(&id) || self.core.membership.awaits_seat(to))
+            inherits
+                && (self.core.context.moves.jobs.contains_key(&id) || self.core.membership.awaits_seat(to))
         };
         match self.core.standing(to) {
             Standing::Writer => Ok(()),

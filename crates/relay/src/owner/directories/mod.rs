@@ -64,6 +64,10 @@ impl<S: Store> Owner<S> {
             return self.carrying.plan(&mut self.shared, user);
         }
         let takes_all = !self.carrying.awaits_confirmations(user, self.shared.cx.now());
+        if takes_all {
+            // By now its maker has its receipts.
+            self.bury_if_ended(user, directory);
+        }
         let revocations: Vec<_> = in_force()
             .filter_map(|(known, is_confirmed)| (is_confirmed || takes_all).then_some(known))
             .collect();

@@ -165,7 +165,9 @@ impl<S: Store> Guess<'_, S> {
                     self.row(Table::Purged, &board.to_bytes());
                 }
                 match topic {
-                    Topic::Blob(..) => self.row(Table::Released, &topic.key()),
+                    Topic::Blob(..) | Topic::Keys(_) | Topic::Inbox(_) => {
+                        self.row(Table::Released, &topic.key())
+                    }
                     Topic::Board(board) if !board.is_first() => self.row(Table::Authors, &board.to_bytes()),
                     _ => {}
                 }

@@ -5,6 +5,7 @@ pub mod closed_boards;
 pub mod cut_queue;
 mod cuts;
 pub mod embargoes;
+mod ended_users;
 mod endorsements;
 pub mod erasing;
 pub mod erasures;

@@ -268,7 +268,8 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_released(&self, topic: &Topic) -> bool {
-        matches!(topic, Topic::Blob(..)) && self.store.get(&Table::Released.key(&topic.key())).is_some()
+        matches!(topic, Topic::Blob(..) | Topic::Keys(_) | Topic::Inbox(_))
+            && self.store.get(&Table::Released.key(&topic.key())).is_some()
             || topic.board().is_some_and(|board| crate::epochs::is_purged(&self.store, board))
     }
 

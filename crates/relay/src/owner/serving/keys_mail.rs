@@ -102,7 +102,7 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn finish_keys_mail(&mut self, mail: KeysMail, verdict: Result<(), Refusal>) {
         let (topic, session) = (Topic::Keys(mail.caller.user), mail.caller.session);
-        match verdict {
+        match verdict.and_then(|()| self.shared.check_unended(topic)) {
             Ok(()) if self.shared.cx.owns(topic.shard()) => {
                 self.take_again(mail.caller, topic, &mail.records)
             }

@@ -48,6 +48,7 @@ pub struct Lookup {
 #[derive(Debug)]
 struct Reading {
     user: UserId,
+    topic: Topic,
     purpose: Purpose,
     federation: Arc<Federation>,
     fold: Fold,
@@ -241,7 +242,7 @@ impl RunningLookups {
         {
             return Err(LATER);
         }
-        let (topic, cursor) = (Topic::Keys(user), Heads::new());
+        let (topic, cursor) = (shared.directory_of(user), Heads::new());
         let is_crowded = self.bytes >= CROWDED_BYTES || shared.heavy_reads.are_spent_on(user.0);
         let logs = shared.peek(&topic, |state, _| state.logs.to_vec());
         let page = read_page(
@@ -263,7 +264,11 @@ impl RunningLookups {
         self.long.extend(share.long_of);
         let (federation, fold) =
             (shared.cx.federation.clone(), Fold::new(user, wants_packages, purpose.only_authors()));
-        spawn(shared, Box::new(Reading { user, purpose, federation, fold, cursor, logs, share }), page);
+        spawn(
+            shared,
+            Box::new(Reading { user, topic, purpose, federation, fold, cursor, logs, share }),
+            page,
+        );
         Ok(())
     }
 
@@ -271,8 +276,8 @@ impl RunningLookups {
     pub(super) fn go_on(&mut self, shared: &mut Shared<impl Store>, Found(step): Found) -> Option<Answer> {
         match step {
             Step::ReadOn(reading) => {
-                let topic = Topic::Keys(reading.user);
-                let page = read_page(&shared.store, &topic, &reading.logs, &reading.cursor, PAGE_BYTES);
+                let page =
+                    read_page(&shared.store, &reading.topic, &reading.logs, &reading.cursor, PAGE_BYTES);
                 shared.heavy_reads.count(reading.user.0, page.bytes);
                 spawn(shared, reading, page);
                 None

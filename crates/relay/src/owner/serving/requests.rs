@@ -119,7 +119,7 @@ impl<S: Store> Owner<S> {
                 if is_sure { Ok(()) } else { Err(Refusal::Later { retry_ms: 200 }) }
             }
             Topic::Inbox(user) if user != caller.user => Err(Refusal::NotMember { epoch: None }),
-            Topic::Inbox(_) | Topic::Keys(_) => Ok(()),
+            Topic::Inbox(_) | Topic::Keys(_) => self.shared.check_unended(topic),
         }
     }
 
@@ -381,6 +381,7 @@ impl<S: Store> Owner<S> {
         }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         self.shared.check_unpurged(topic)?;
+        self.shared.check_unended(topic)?;
         if matches!(topic, Topic::Blob(..)) && self.shared.topic(&topic).is_released {
             return Err(Refusal::Gone);
         }

@@ -115,6 +115,11 @@ impl Session {
                 .await;
         }
         match self.client.standing() {
+            _ if result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::AccountDeleted)) => {
+            }
+            _ if self.client.is_account_deleted() == Ok(true) => {
+                output::note(format!("note: {}", Error::AccountDeleted))
+            }
             Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),
             Ok(DeviceStanding::Revoked)
                 if result.as_ref().is_err_and(|error| error.to_string() == REVOKED) => {}

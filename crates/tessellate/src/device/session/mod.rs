@@ -193,9 +193,10 @@ impl Session {
     /// Other commands do not wait for earlier attachments, which may be large or over a quota.
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await.map_err(as_unconfirmed)?;
-        let is_offboarding =
-            |it: &ChangeInfo| it.outcome.is_none() && matches!(it.asked, Asked::Offboard { .. });
-        for change in self.client.changes()?.into_iter().filter(is_offboarding) {
+        let spans_groups = |it: &ChangeInfo| {
+            it.outcome.is_none() && matches!(it.asked, Asked::Offboard { .. } | Asked::DeleteAccount)
+        };
+        for change in self.client.changes()?.into_iter().filter(spans_groups) {
             // A refusal is reported at the end, like that of any earlier change.
             let outcome = self.confirm(async { Ok(self.client.outcome(change.id).await) }).await?;
             outcome.iter().for_each(super::changes::note_left_out);
