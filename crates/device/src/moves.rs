@@ -63,7 +63,7 @@ impl Moves {
     }
 
     pub fn note(&mut self, rows: &mut Rows<impl Store>, group: GroupId, moves: &tessellate_group::Moves) {
-        if self.by_group.get(&group) != Some(moves) {
+        if self.by_group.get(&group).map_or(!moves.is_empty(), |known| known != moves) {
             rows.put(Table::Moves.of(&group), moves);
             let known = self.by_group.insert(group, moves.clone()).unwrap_or_default();
             for board in

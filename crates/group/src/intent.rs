@@ -94,6 +94,8 @@ pub enum Action {
     Detach { board: tessellate_wire::BoardKey, to: GroupId, inherit: Option<Role>, members: Hash },
     /// Admins. The group of a detached board no longer follows this one.
     EndFollowing(GroupId),
+    /// Admins, once. Says which board of a space this group has been made for.
+    Adopt(tessellate_wire::BoardId),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessellate_group::{Action, MAX_MOVES};
-use tessellate_wire::{BoardKey, GroupId, Hash, UserId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Hash, UserId};
 
 use super::changes::Part;
 use super::group::{FollowerVisit, Goal};
@@ -56,6 +56,15 @@ impl Membership {
             return Err(Refused::from(tessellate_group::Reason::TooLarge).into());
         }
         Ok(roster.members_hash())
+    }
+
+    /// Whether the group says that it was made for this board.
+    pub fn has_adopted(&mut self, host: &mut impl Host, group: GroupId, board: BoardId) -> bool {
+        self.roster(host, group).is_some_and(|roster| roster.origin() == Some(board))
+    }
+
+    pub fn adopt(&mut self, host: &mut impl Host, to: GroupId, board: BoardId) -> Result<ChangeId, Error> {
+        self.pursue(host, to, Asked::Detach { to }, [Goal::Act(Action::Adopt(board))])
     }
 
     /// Says in the space where a board has gone. It is refused unless the space still has these members.

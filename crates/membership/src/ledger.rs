@@ -55,7 +55,7 @@ pub enum Asked {
     PurgeBoards {
         count: usize,
     },
-    /// The last step of detaching a board, which names its new group in the space.
+    /// A step of detaching a board, in which the space or the new group names the other.
     Detach {
         to: GroupId,
     },

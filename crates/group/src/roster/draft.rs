@@ -400,6 +400,7 @@ impl<'a> Draft<'a> {
             Action::Detach { board, to, inherit, members } => {
                 self.detach(author, *board, (*to, *inherit), *members)?
             }
+            Action::Adopt(board) => self.adopt(author, *board)?,
             Action::EndFollowing(follower) => self.end_following(author, *follower)?,
         }
         Ok(Vec::new())

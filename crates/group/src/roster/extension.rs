@@ -34,6 +34,7 @@ pub(crate) struct Sixth {
     pub ownership: Ownership,
     pub purges: super::purges::Purges,
     pub moves: super::Moves,
+    pub origin: Option<tessellate_wire::BoardId>,
 }
 
 /// What version 5 has added.

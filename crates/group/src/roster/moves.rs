@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash};
+use tessellate_wire::{BoardId, BoardKey, DeviceId, GroupId, Hash};
 
 use super::{Draft, Roster, can_be_purged};
 use crate::{Reason, Role};
@@ -38,6 +38,11 @@ impl Roster {
         Some(&self.sixth()?.moves).filter(|moves| !moves.is_empty())
     }
 
+    /// The board that this group was made for. A space's admin can name any group, so a move counts only if that agrees.
+    pub fn origin(&self) -> Option<BoardId> {
+        self.sixth()?.origin
+    }
+
     /// Stands for the users, their roles and the owner.
     pub fn members_hash(&self) -> Hash {
         Hash::of("tessellate members", &(Vec::from_iter(self.users()), self.owner()))
@@ -66,6 +71,12 @@ impl Draft<'_> {
         }
         moves.insert(board, Move { to, inherit, unix_s: self.unix_s });
         Ok(())
+    }
+
+    pub(super) fn adopt(&mut self, author: DeviceId, board: BoardId) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        let origin = &mut self.roster.standing.sixth.as_mut().ok_or(Reason::NotAllowed)?.origin;
+        if *origin.get_or_insert(board) == board { Ok(()) } else { Err(Reason::NotAllowed) }
     }
 
     pub(super) fn end_following(&mut self, author: DeviceId, follower: GroupId) -> Result<(), Reason> {

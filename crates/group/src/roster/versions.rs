@@ -24,7 +24,8 @@ impl Action {
             | Action::Undelete
             | Action::Purge(_)
             | Action::Detach { .. }
-            | Action::EndFollowing(_) => 6,
+            | Action::EndFollowing(_)
+            | Action::Adopt(_) => 6,
             _ => 1,
         }
     }

@@ -30,7 +30,7 @@ impl Group {
     pub(super) fn note_skipped_purges(&self, context: &mut Context, roster: &Roster) {
         let boards = roster.purged_boards(&self.chapters()).expect("the Welcome was opened with them");
         context.host.note_purged(self.id(), &boards);
-        roster.moves().into_iter().for_each(|moves| context.host.note_moves(self.id(), moves));
+        context.host.note_moves(self.id(), roster.moves().unwrap_or(&Default::default()));
     }
 
     pub(super) fn fetch_chapters(&mut self, context: &mut Context, newest: Hash, waiting: Waiting) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_group::{Action, Reason, Role, Subject};
-use tessellate_wire::{Time, UserId};
+use tessellate_wire::{GroupId, Time, UserId};
 
 use super::offboarding::Visit;
 use super::wishes::Wish;
@@ -27,6 +27,7 @@ pub(crate) struct FollowerVisit {
 enum Step {
     Waiting(Option<Time>),
     Done,
+    /// It is deleted, or has never agreed to follow.
     Deleted,
     Failed(String),
 }
@@ -68,10 +69,10 @@ impl Group {
     pub(super) fn advance_followings(&mut self, context: &mut Context) -> Option<Time> {
         let (id, mut deadline) = (self.id(), None);
         let mut open = std::mem::take(&mut context.followings.0);
-        for following in open.values_mut() {
+        for (space, following) in &mut open {
             let Some(visits) = &mut following.visits else { continue };
             let Some(visit) = visits.get_mut(&id).filter(|visit| visit.is_awake) else { continue };
-            match self.follow(context, &following.roles, following.followers[&id], visit) {
+            match self.follow(context, *space, &following.roles, following.followers[&id], visit) {
                 Step::Waiting(at) => {
                     deadline = deadline.into_iter().chain(at).min();
                     continue;
@@ -89,6 +90,7 @@ impl Group {
     fn follow(
         &mut self,
         context: &mut Context,
+        space: GroupId,
         roles: &BTreeMap<UserId, Option<Role>>,
         inherit: Role,
         visit: &mut FollowerVisit,
@@ -121,6 +123,9 @@ impl Group {
         let Some(roster) = self.member(context.host, context.account).map(|it| it.roster()) else {
             return Step::Failed("its state cannot be loaded".into());
         };
+        if roster.origin().is_none_or(|board| board.group != space) {
+            return Step::Deleted;
+        }
         let lacking = |(&user, role): (&UserId, &Option<Role>)| match (
             roster.role(user),
             role.map(|role| role.inherited(inherit)),

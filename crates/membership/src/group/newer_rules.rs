@@ -11,7 +11,7 @@ impl Group {
         let ends_boards = |wish: &Wish| {
             wish.intent.is_none()
                 && (matches!(&wish.goal, Goal::Act(Action::Purge(boards)) if !boards.is_empty())
-                    || matches!(wish.goal, Goal::Act(Action::Detach { .. })))
+                    || matches!(wish.goal, Goal::Act(Action::Detach { .. } | Action::Adopt(_))))
         };
         self.wish_ids(ends_boards).into_iter().for_each(|id| self.accept_rules_for(context, id));
     }

@@ -94,6 +94,11 @@ impl<S: Store, D: Document> Device<S, D> {
             return Err(invalid("a board with subdocuments cannot be detached"));
         }
         let changes = match detaching.to {
+            // It comes first, so that every Welcome says so.
+            Some(to) if !self.core.membership.has_adopted(&mut self.core.context, to, old) => {
+                detaching.awaited.push(self.core.membership.adopt(&mut self.core.context, to, old)?);
+                Vec::new()
+            }
             Some(to) => Vec::from_iter(self.changes_for(old, to, detaching).into_iter().map(|it| (to, it))),
             None => {
                 let title = self.title_of(old);

@@ -15,7 +15,7 @@ use tessellate_wire::{BoardId, GroupId, Topic};
 
 use self::blobs::Item;
 use super::Device;
-use crate::context::Standing;
+use crate::context::{Core, Standing};
 use crate::moves::Job;
 use crate::reading::news::is_untouched;
 use crate::rows::Table;
@@ -143,7 +143,14 @@ impl<S: Store, D: Document> Device<S, D> {
             return Ok(Step::End);
         }
         match to.map(|to| (to, self.core.standing(to))) {
-            None | Some((_, Standing::Writer)) => {}
+            None if job.detaching.is_none() => return Ok(Step::End),
+            None => {}
+            Some((to, Standing::Writer)) => {
+                let Core { membership, context, .. } = &mut self.core;
+                if job.detaching.is_none() && !membership.has_adopted(context, to, old) {
+                    return Err(Error::Moved(to));
+                }
+            }
             Some((to, Standing::Unknown)) if matches!(job.stage, Stage::Start) => {
                 self.core.membership.sync(&mut self.core.context, to);
                 return Ok(Step::To(Stage::Joining));
@@ -159,13 +166,16 @@ impl<S: Store, D: Document> Device<S, D> {
         if !matches!(job.stage, Stage::Saving) && !self.pin(&boards) {
             return Ok(Step::Wait);
         }
+        // Only a key shows that members have made the epoch which names the move, and not relays.
+        let has_key =
+            self.core.epoch(old.group).is_some_and(|it| self.core.content_key(old.group, it).is_some());
         let is_synced = |id| self.boards[id].status(BoardStatus::default()).is_synced;
         match (&mut job.stage, &boards[..]) {
             (Stage::Start | Stage::Joining, _) => {
                 boards.iter().for_each(|id| self.sync_board(*id));
                 Ok(Step::To(Stage::Syncing))
             }
-            (Stage::Syncing, _) if !boards.iter().all(is_synced) => Ok(Step::Wait),
+            (Stage::Syncing, _) if !has_key || !boards.iter().all(is_synced) => Ok(Step::Wait),
             (Stage::Syncing, _) => {
                 // Whoever has left the space must be out of the new group before it gets what was written since.
                 if self.prepare_group(old, job)? {

@@ -241,6 +241,27 @@ fn of_two_admins_one_moves_the_board_and_the_other_leaves_no_group_behind() {
 }
 
 #[test]
+fn an_admin_with_changed_code_gets_nothing_into_or_out_of_a_group_by_naming_it() {
+    let (mut world, [ann, bob], space, board) = with_board(11);
+    world.commit(ann, space, Change::SetRole { user: world.user(bob), role: Role::Admin });
+    let (private, created) =
+        world.act(ann, |core| core.with_membership(|it, host| it.create_group(host, "private"))).unwrap();
+    world.await_outcome(ann, created).unwrap();
+    world.run_for(ms(2_000));
+    let naming = world.act(bob, |core| {
+        core.with_membership(|it, host| {
+            let members = it.check_move(host, space)?;
+            it.name_move(host, (space, board.key), (private, Some(Role::Editor)), members)
+        })
+    });
+    world.await_outcome(bob, naming.unwrap()).unwrap();
+    let hire = add_member(&mut world, ann, space, 2, Role::Editor);
+    world.run_for(MINUTE);
+    assert_eq!(role_in(&mut world, ann, private, hire), None);
+    assert!(visit(&mut world, ann, private.first_board()).is_empty());
+}
+
+#[test]
 fn a_move_waits_for_a_majority() {
     let (mut world, [ann, bob], _, board) = with_board(10);
     (2..5).for_each(|seat| world.isolate(relay(seat)));
