@@ -26,9 +26,9 @@ impl<S: Store> Shared<S> {
         if self.is_released(&Topic::Keys(user)) { grave_of(user) } else { Topic::Keys(user) }
     }
 
-    pub(in crate::owner) fn check_unended(&mut self, topic: Topic) -> Result<(), Refusal> {
+    pub(in crate::owner) fn check_unended(&self, topic: Topic) -> Result<(), Refusal> {
         let is_mail = matches!(topic, Topic::Keys(_) | Topic::Inbox(_));
-        if is_mail && self.peek(&topic, |state, _| state.is_released) { Err(Refusal::Gone) } else { Ok(()) }
+        if is_mail && self.is_released(&topic) { Err(Refusal::Gone) } else { Ok(()) }
     }
 
     /// A record has been added to a directory or a grave. Returns whether it has ended a user.

@@ -268,8 +268,11 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_released(&self, topic: &Topic) -> bool {
-        matches!(topic, Topic::Blob(..) | Topic::Keys(_) | Topic::Inbox(_))
-            && self.store.get(&Table::Released.key(&topic.key())).is_some()
+        let has_row = || self.store.get(&Table::Released.key(&topic.key())).is_some();
+        if matches!(topic, Topic::Keys(_) | Topic::Inbox(_)) {
+            return self.logs.get(topic).map_or_else(has_row, |state| state.is_released);
+        }
+        matches!(topic, Topic::Blob(..)) && has_row()
             || topic.board().is_some_and(|board| crate::epochs::is_purged(&self.store, board))
     }
 
