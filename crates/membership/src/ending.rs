@@ -116,7 +116,12 @@ impl Membership {
             ending.groups.insert(group, false);
             is_in_step = false;
         }
-        if !is_in_step || ending.groups.keys().any(|id| !self.is_in_step(*id) || self.awaits_seat(*id)) {
+        if !is_in_step
+            || ending.groups.keys().any(|id| {
+                !self.is_in_step(*id)
+                    || self.groups.get(*id).is_some_and(|it| !it.is_seated() && it.awaits_seat())
+            })
+        {
             return Ok(false);
         }
         let is_left = |group: &Group| !group.is_seated() || group.is_kept() || group.info().is_leaving;

@@ -114,6 +114,8 @@ impl Membership {
         digest: Hash,
         result: Result<(), Refusal>,
     ) {
+        // Relays erase a directory only once they have saved its end.
+        let result = if result == Err(Refusal::Gone) && self.has_ended() { Ok(()) } else { result };
         if topic == self.shared.account.keys_topic() {
             if let Err(refusal) = &result {
                 self.was_mail_refused = *refusal != Refusal::BadCredential;

@@ -49,11 +49,13 @@ impl Outbox {
             Refusal::BadCredential if core.membership.is_revoked() => true,
             // A member is about to learn of it from an epoch.
             Refusal::Purged { .. } if own_epoch.is_some() => false,
+            Refusal::Gone if !matches!(topic, Topic::Keys(_) | Topic::Inbox(_)) => false,
             // Otherwise one relay could stop any record, such as a revocation, by saying that it has no quota.
             Refusal::Malformed(_)
             | Refusal::TooLarge { .. }
             | Refusal::Quota(_)
             | Refusal::BadCredential
+            | Refusal::Gone
             | Refusal::Purged { .. } => {
                 if queue.refused_at.is_empty() || core.context.now() - queue.refused_since > REFUSAL_STANDS {
                     (queue.refused_at, queue.refused_since) = (RelaySet::default(), core.context.now());
