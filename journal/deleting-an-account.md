@@ -17,6 +17,13 @@ A relay that erased the proof with the directory could not pass it on, and one t
 So the proof is copied to the directory of an id that has no key and lies in the same shard. Repair, moves and refills carry that unchanged, and a node erases the user when it stores the proof there.
 The copy is made by the round that carries revocations 20 s later. That round already outlasts restarts, and has had the signatures checked off the main thread.
 
+[Its figures](detaching-boards.md#figures) are beside those of detaching.
+
+## Wrong guesses
+
+- The device waited for every group that it had an invitation to, and a restart reads the invitations of groups that it is in too. Seven of the first sixteen seeds hung.
+- An outbox took `Gone` for a passing refusal of mail, so an invitation to an ended user would have been sent for ever. Two relays now end it.
+
 ## What is left
 
 - An add that crosses the deletion, and a deleted group that is brought back, list a user who has no device.

@@ -40,3 +40,19 @@ The space names the group last, so a device that is lost halfway leaves the boar
 - Someone who joins the space by a link is not added to followers, since no admin's device takes part.
 - If a leaver's device never comes back after its leave has committed, the user stays in the followers until an admin asks to remove it.
 - A move cannot be taken back. An admin with changed code can make an owned board read-only that way, and the owner must export it.
+
+## Figures
+
+The npm package in Node.js and five local nodes, built without LTO, on a machine with a load of 300. Each is one run of [the script](detaching-boards.mts), in a space of four users.
+
+| Job | 10 boards | 10,000 boards |
+|---|---|---|
+| Detach with `inherit`, a file of 1 MB and a version | 1.06 s | 3.26 s |
+| Detach an empty board with `inherit` | 0.90 s | 0.95 s |
+| The same without | 0.36 s | 0.69 s |
+| Remove a user, with no follower | 0.27 s | 0.33 s |
+| Remove a user, with two | 0.25 s | 0.36 s |
+| Purge one board as the owner | 0.06 s | 0.55 s |
+| Delete an editor's account, which has not opened the list | 0.20 s | 0.32 s |
+
+An edit of a further board looks its group up in a table of moves twice, and one of a first board not at all. That was not timed.
