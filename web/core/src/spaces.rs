@@ -93,7 +93,9 @@ impl Core {
             None => None,
             Some("viewer") => Some(Role::Viewer),
             Some("editor") => Some(Role::Editor),
-            Some(_) => return Err(Failure(Code::Invalid, "`inherit` must be 'viewer', 'editor' or null".into())),
+            Some(_) => {
+                return Err(Failure(Code::Invalid, "`inherit` must be 'viewer', 'editor' or null".into()));
+            }
         };
         Ok(self.device.detach_board(parse_board(board)?, inherit)?)
     }
