@@ -177,7 +177,7 @@ test('a board comes back from the trash, and work that crosses its purge can be 
 
 test('a detached board keeps its attachments, and the edits of a colleague who had it open offline', async () => {
   const { ada, bo, space, plan } = await team();
-  await bo.page.evaluate((board) => void lib.open(board), plan);
+  await bo.page.evaluate((board) => lib.open(board), plan);
   await becomes(bo.page, () => map.get('title'), 'Plan');
   const codeOf = (user: User, inherit: string) =>
     user.page.evaluate(
