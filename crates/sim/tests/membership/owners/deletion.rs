@@ -51,8 +51,14 @@ fn an_undeleted_group_is_whole() {
     world.open(ann, purged);
     let doomed = world.set(ann, purged, "doomed", "yes");
     world.run_until("it is saved", |world| world.is_saved(doomed));
-    let purge = world.purge(ann, &[purged]).unwrap();
-    world.await_outcome(ann, purge).unwrap();
+    world.start(company);
+    await_status(&mut world, company, group, Status::Member);
+    world.open(company, purged);
+    world.run_until("it is synced", |world| world.device(company).board_status(purged).is_synced);
+    world.close(company, purged);
+    let purge = world.purge(company, &[purged]).unwrap();
+    world.await_outcome(company, purge).unwrap();
+    world.kill(company);
     // Cat hears of the deletion with an edit unsent, and Dan is away until it is taken back.
     [cat, dan].into_iter().for_each(|device| world.open(device, group));
     world.save(dan, group, "first");
