@@ -3,8 +3,7 @@
 use serde::Serialize;
 use tessellate_device::membership::Role;
 use tessellate_device::{BoardInfo, Code};
-use tessellate_wire::{BoardId, UserId};
-use tessellate_wire::{BoardId, GroupId};
+use tessellate_wire::{BoardId, GroupId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::boards::parse_board;
@@ -25,6 +24,7 @@ struct ListedBoard {
     created_at: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     created_by: Option<UserId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     moved_to: Option<GroupId>,
 }
 
