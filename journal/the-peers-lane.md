@@ -30,7 +30,7 @@ Its build had no LTO, and a node still took 545 turns a second. On average an ed
 | A thread sends and reads ahead ([patch](the-peers-lane/courier.patch)) | **+29 ± 5** | −17 ± 3.6 | +0.4 ± 1.0 | Wake-ups 0.67 to 0.98 | Lost |
 | Batches ride with receipts ([patch](the-peers-lane/rides.patch)) | 0 ± 4 | −4 ± 3 | **+2.8 ± 0.2** | Syncs 0.092 to 0.080 | Lost |
 
-**Excused peers.** An author needs the origin and two peers. The others answer as a [spared node](the-ladder.md) does, and keep no pledge. The seal names them in a last field, which 0.7 skips, and so signs.
+**Excused peers.** An author needs the origin and two peers. The others answer as a [spared node](the-ladder.md) does, and keep no pledge. The seal names them in a last field, which 0.7 skips, and so signs. An upgrade from 0.7.0 under load kept every promise.
 An origin excuses nobody while either near peer is busy or 30 ms late. If their receipts fail to come, it asks the others after 100 ms and their round trip. So when the two nearest fail together, the batches on their way are saved 0.3 to 0.6 s later than before. That is computed, and a test bounds it.
 Only batches of 8 to 128 records excuse, since a peer that must sign after all reads the records again.
 
@@ -38,7 +38,7 @@ Only batches of 8 to 128 records excuse, since a peer that must sign after all r
 Mending that made saving slower, so the nearest peer's batch and receipt now leave at once, and the frames after them make up for it.
 
 **The thread** took a turn's frames under a lock, sent them while the main thread wrote to devices, and then read what had come. Each turn gave 64 µs to the main thread and cost 110 in all, for the wake-up and a second cold cache.
-Handing over devices' writes buys the main thread's time at a third of that price. The thread might pay on a node with dozens of busy trunks, which one machine cannot show. The patch starts it from turns of 1 ms, and the trial from 0.25.
+Handing over devices' writes buys the main thread's time at a quarter of that price. The thread might pay on a node with dozens of busy trunks, which one machine cannot show. The patch starts it from turns of 1 ms, and the trial from 0.25.
 
 **Rides.** Two relays that are each other's nearest each sync twice in a round: for the other's batch, and for the receipt for their own. A batch that leaves with a receipt should make those one, and the pair should fall into step.
 Jitter of a few ms kept them out of it. Syncs fell by 13%, but batches by 9%, and wider spacing gives that much without a mechanism.
@@ -57,6 +57,7 @@ The training itself was an overload, since the machine was busy then too.
 
 - A function's name depends on its program's features, so the lab's profile does not fit `tessellate`. Each runs the nodes for its own.
 - Functions that never ran are left out of the profile. They would otherwise be compiled as cold, and most of the command line is among them.
+- Fat LTO and one codegen unit have not been measured, and are off.
 
 ## Saving's median
 
