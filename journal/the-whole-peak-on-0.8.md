@@ -32,3 +32,20 @@ Five seconds of all nodes' counters, and profiles of 19, showed this of a millio
 
 Since then nodes take fewer turns, send to peers from a thread of their own, excuse far peers from signing and send fewer devices away. Each was measured on one crowded machine, with one cell.
 Do they hold on machines whose hosts take time, and does the new start work? A second whole takes nearly all that is left of the budget, so an eighth answers that first.
+
+That build was main at 2a2d034d with the day's changes to moves and to the peers' side, including a thread for sending that [was later dropped](the-peers-lane.md). It had seed 88, 20 machines for nodes and 32 for devices, and cost 44 core-hours. [Its table](the-whole-peak-on-0.8/eighth.md) is beside this entry.
+The run was void, since 1% of edits were made 300 ms late. These were poor machines: hosts took 0.4 cores from the median node's and 2.1 from the worst.
+
+| Seen, ms above the links: median, p99 | This build | ba89f43f, on other poor machines |
+|---|---|---|
+| Peak | 54, 909 | 32, 264 |
+| A relay killed | 109, 4,325 | 216, 7,143 |
+| It stays down | 118, 4,129 | 283, 25,821 |
+| Storm | 123, 1,409 | 401, 20,054 |
+| A relay silent | 103, 1,647 | 256, 9,830 |
+| Two nodes at 40% | 147, 2,040 | 233, 5,571 |
+| The median main thread in a turn: at the peak, in the storm | 57%, 74% | 73%, 97% |
+
+- **The overload that fed itself is gone,** and main threads have more room. The peak was worse, and one run on other machines cannot say whether the build or the hosts did that.
+- **Devices are away for far too long.** Of 2,596 that one stall had moved, 1,792 were still away a minute later. Another 8,000 to 13,000 had moved to a relay that only seemed nearer, since distances were timed through queues.
+- The table cannot tell a node's lateness from that of the tunnels and the workers' own machines. So the next run also times [bare round trips](the-whole-peak-on-0.8/echo.py) between the same machines.
