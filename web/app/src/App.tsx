@@ -8,6 +8,7 @@ import { useKeptJoins } from './kept-joins';
 import { Notice, useToast } from './parts';
 import { RecoveryKey } from './RecoveryKey';
 import type { Session } from './session';
+import { SpacePage } from './space/SpacePage';
 import { Welcome } from './Welcome';
 import { explain } from './words';
 
@@ -26,7 +27,7 @@ export function App({
   // A board stays open, whatever the address says, until its work is on the disk or the user gives that up.
   const [unstored, setUnstored] = useState<BoardId>();
   const [hash, heldHash] = [useHash(), unstored && `#/board/${unstored}`];
-  const [, screen, argument = ''] = (heldHash ?? hash).split('/');
+  const [, screen, argument = '', kind] = (heldHash ?? hash).split('/');
   const stopped = useStopped(session?.client);
   useKeptJoins(session, screen === 'join' ? argument : '');
   if (!session || stopped) {
@@ -46,7 +47,9 @@ export function App({
   return (
     <>
       {screen === 'join' ? (
-        <Join key={argument} client={client} invite={argument} />
+        <Join key={argument} client={client} invite={argument} noun={kind === 'space' ? 'space' : 'board'} />
+      ) : screen === 'space' ? (
+        <SpacePage key={argument} session={session} id={argument} />
       ) : screen === 'board' ? (
         <Suspense fallback={<p className="blank">Loading the board…</p>}>
           <BoardPage key={argument} session={session} id={argument} onUnstored={setUnstored} />

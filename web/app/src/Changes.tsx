@@ -1,10 +1,11 @@
 // Changes to members, links, titles and devices. The device keeps the list, so it outlasts dialogs and reloads.
 
 import { useCallback, useState } from 'react';
-import type { Asked, BoardId, ChangeInfo, Tessellate, UserId } from 'tessellate-sync';
+import type { Asked, BoardId, BoardInfo, ChangeInfo, Tessellate, UserId } from 'tessellate-sync';
 
 import { BLIP_MS, useConnection, useLasting, useLive } from './hooks';
-import { ROLES, count, explain, titleOf } from './words';
+import { isSpace } from './space/lists';
+import { type Noun, ROLES, count, explain, titleOf } from './words';
 
 export function useChanges(client: Tessellate): ChangeInfo[] {
   return useLive(client, 'changes', () => client.changes);
@@ -60,12 +61,13 @@ export function Changes({ client, about, nameOf }: Props) {
     ({ id, asked }) => asked.type === 'replaceRecoveryKey' && id <= (newKeys.at(-1)?.id ?? 0),
   );
   const ended = newKeys.flatMap(({ endedInvites }) => endedInvites).length;
-  const line = ({ asked, board }: ChangeInfo) => {
-    const info = nameOf ? undefined : client.boards.find(({ id }) => id === board);
-    return (
-      describe(asked, nameOf ?? ((user) => `member ${user.slice(0, 8)}`)) +
-      (info ? ` (${titleOf(info)})` : '')
-    );
+  const groupOf = ({ board }: ChangeInfo) => client.boards.find(({ id }) => id === board);
+  const nounOf = (info?: BoardInfo) => (info && isSpace(client.space(info.id)) ? 'space' : 'board');
+  const line = (change: ChangeInfo) => {
+    const info = groupOf(change);
+    const noun = nounOf(info);
+    const text = describe(change.asked, noun, nameOf ?? ((user) => `member ${user.slice(0, 8)}`));
+    return info && !nameOf ? `${text} (${titleOf(info, noun)})` : text;
   };
   return (
     <>
@@ -91,7 +93,7 @@ export function Changes({ client, about, nameOf }: Props) {
       {refused.map((change) => (
         <section key={change.id} className="changes refused row" role="alert">
           <span className="grow">
-            <strong>Not done: {line(change)}.</strong> {explain(change.refusal)}
+            <strong>Not done: {line(change)}.</strong> {explain(change.refusal, nounOf(groupOf(change)))}
           </span>
           <button onClick={() => void client.dismissChange(change.id)}>Dismiss</button>
         </section>
@@ -107,14 +109,15 @@ function isOutdated({ id, board, asked }: ChangeInfo, changes: ChangeInfo[]): bo
     .some(
       (later) =>
         ['leave', 'delete'].includes(later.asked.type) ||
-        JSON.stringify(later.asked) === JSON.stringify(asked),
+        // A purge tells only how many boards it names.
+        (asked.type !== 'purge' && JSON.stringify(later.asked) === JSON.stringify(asked)),
     );
 }
 
-function describe(asked: Asked, nameOf: (user: UserId) => string): string {
+function describe(asked: Asked, noun: Noun, nameOf: (user: UserId) => string): string {
   switch (asked.type) {
     case 'createBoard':
-      return 'Send the new board to the relays';
+      return `Send the new ${noun} to the relays`;
     case 'join':
       return 'Join a board by its link';
     case 'add':
@@ -124,17 +127,23 @@ function describe(asked: Asked, nameOf: (user: UserId) => string): string {
     case 'setRole':
       return `Change ${nameOf(asked.user)} to “${ROLES[asked.role]}”`;
     case 'rename':
-      return `Rename the board to “${titleOf(asked)}”`;
+      return `Rename the ${noun} to “${titleOf(asked, noun)}”`;
     case 'setName':
       return 'Tell the members your name';
     case 'replaceRecoveryKey':
       return 'Replace your recovery key';
     case 'leave':
-      return 'Leave the board, which needs another member online';
+      return `Leave the ${noun}, which needs another member online`;
     case 'delete':
-      return 'Delete the board';
+      return `Delete the ${noun}`;
     case 'undelete':
-      return 'Bring the board back';
+      return `Bring the ${noun} back`;
+    case 'setOwner':
+      return `Make ${nameOf(asked.user)} the owner`;
+    case 'detach':
+      return 'Move a board out of the space';
+    case 'purge':
+      return `Purge ${count(asked.count, 'board')}`;
     case 'createInvite':
       return `Create a “${ROLES[asked.role]}” link`;
     case 'revokeInvite':
@@ -142,6 +151,6 @@ function describe(asked: Asked, nameOf: (user: UserId) => string): string {
     case 'revokeDevice':
       return `Revoke device ${asked.device.slice(0, 8)}`;
     default:
-      return 'Update the board’s keys or members';
+      return `Update the ${noun}’s keys or members`;
   }
 }

@@ -1,19 +1,20 @@
-import { type SubmitEvent, useEffect, useState } from 'react';
-import type { BoardInfo, Tessellate } from 'tessellate-sync';
+import { useEffect, useState } from 'react';
+import type { BoardId, BoardInfo, Tessellate } from 'tessellate-sync';
 
+import { Card, NewBoard } from './Cards';
 import { clearBoard } from './clearing';
 import { Changes, useWaiting } from './Changes';
-import { colourOf } from './colours';
 import { Devices } from './Devices';
 import { useAction, useBoards } from './hooks';
-import { useOnlyCopies } from './OnlyCopies';
+import { useOnlyCopies, useRefusedWork } from './OnlyCopies';
 import { Avatar, Confirm, Logo, Problem } from './parts';
 import { FinishRecovery, useRecovery } from './RecoveryKey';
 import { Relays } from './Relays';
 import { Restores } from './Restores';
 import type { Session } from './session';
+import { createSpace, useList } from './space/lists';
 import { ShutOut, isShutOut, useStanding } from './Standing';
-import { ROLES, titleOf } from './words';
+import { ONLY_HERE, ROLES, byTitle, count, titleOf } from './words';
 
 const STANDING = {
   creating: 'Only on this device so far',
@@ -25,25 +26,18 @@ const STANDING = {
 
 export function Home({ session }: { session: Session }) {
   const { client, name } = session;
-  const boards = useBoards(client).toSorted(
-    (a, b) => Number(!a.role) - Number(!b.role) || a.title.localeCompare(b.title),
-  );
-  const [title, setTitle] = useState('');
+  const boards = useBoards(client).toSorted((a, b) => Number(!a.role) - Number(!b.role) || byTitle(a, b));
   const [showsDevices, setShowsDevices] = useState(false);
-  const { run, error } = useAction();
   const recovery = useRecovery(client);
   const standing = useStanding(client);
   const onlyCopies = useOnlyCopies(client).map(({ id }) => id);
+  const refused = useRefusedWork(client);
   useEffect(() => void (document.title = 'Tessellate'), []);
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
 
-  const create = (event: SubmitEvent) => {
-    event.preventDefault();
-    run(async () => {
-      location.hash = `#/board/${await client.createBoard(title.trim())}`;
-      // Until this page has gone, one more Enter would make a second board.
-      await new Promise((resolve) => addEventListener('hashchange', resolve, { once: true }));
-    });
+  const makers = {
+    'New board': async (title: string) => `#/board/${await client.createBoard(title)}`,
+    'New space': async (title: string) => `#/space/${await createSpace(client, title)}`,
   };
 
   return (
@@ -57,20 +51,9 @@ export function Home({ session }: { session: Session }) {
         </button>
       </header>
       <main className="home">
-        <div className="row wrap">
+        <NewBoard makers={makers}>
           <h1 className="grow">Your boards</h1>
-          <form className="row" onSubmit={create}>
-            <input
-              aria-label="Title of a new board"
-              placeholder="Title"
-              maxLength={60}
-              value={title}
-              onChange={(event) => setTitle(event.target.value)}
-            />
-            <button className="primary">New board</button>
-          </form>
-        </div>
-        <Problem>{error}</Problem>
+        </NewBoard>
         <FinishRecovery client={client} />
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
         <Restores client={client} />
@@ -83,7 +66,13 @@ export function Home({ session }: { session: Session }) {
         )}
         <div className="boards">
           {boards.map((board) => (
-            <Card key={board.id} client={client} board={board} isOnlyCopy={onlyCopies.includes(board.id)} />
+            <GroupCard
+              key={board.id}
+              client={client}
+              board={board}
+              isOnlyCopy={onlyCopies.includes(board.id)}
+              refused={refused}
+            />
           ))}
         </div>
       </main>
@@ -92,24 +81,40 @@ export function Home({ session }: { session: Session }) {
   );
 }
 
-function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardInfo; isOnlyCopy: boolean }) {
+interface CardProps {
+  client: Tessellate;
+  board: BoardInfo;
+  isOnlyCopy: boolean;
+  refused: BoardId[];
+}
+
+function GroupCard({ client, board, isOnlyCopy, refused }: CardProps) {
   const { id, access, role, leaving } = board;
   const isDeleting = useWaiting(client, id).some(({ type }) => type === 'delete');
   const { run, error } = useAction();
+  const { boards, isSpace: hasBoards } = useList(client, id);
+  // Work that crossed a purge is on a board that the list no longer has.
+  const isSpace = hasBoards || refused.some((board) => board !== id && board.startsWith(id));
+  const noun = isSpace ? 'space' : 'board';
+  const unread = boards.filter((listed) => listed.unread).length;
   const isOwner = board.owner === client.user;
   const mayUndelete = isOwner && board.keptUntil !== undefined;
   const standing = access !== 'member' ? STANDING[access] : isOwner ? 'Owner' : ROLES[role ?? 'viewer'];
   return (
-    <article className={role ? '' : 'former'}>
-      <a href={`#/board/${id}`}>
-        <span className="cover" style={{ backgroundColor: colourOf(id) }} />
-        <strong>{titleOf(board)}</strong>
-        <small>{leaving ? 'Not left yet' : isDeleting ? 'Not deleted yet' : standing}</small>
-        {isOnlyCopy && access !== 'creating' && <small>Some of it is only on this device</small>}
-        {board.keptUntil && (
-          <small>Its owner can bring it back until {new Date(board.keptUntil).toLocaleDateString()}</small>
-        )}
-      </a>
+    <Card
+      id={id}
+      href={`#/${noun}/${id}`}
+      className={`${isSpace ? 'space' : ''} ${role ? '' : 'former'}`}
+      title={titleOf(board, noun)}
+      unread={!!role && unread > 0 && (isSpace ? `${unread} unread` : 'Unread')}
+      details={[
+        isSpace && `A space with ${count(boards.length, 'board')}`,
+        leaving ? 'Not left yet' : isDeleting ? 'Not deleted yet' : standing,
+        isOnlyCopy && access !== 'creating' && ONLY_HERE,
+        board.keptUntil !== undefined &&
+          `Its owner can bring it back until ${new Date(board.keptUntil).toLocaleDateString()}`,
+      ]}
+    >
       {mayUndelete && <button onClick={() => run(() => client.board(id).undelete())}>Bring back</button>}
       {(access === 'removed' || access === 'deleted') && !mayUndelete && (
         <Confirm
@@ -119,6 +124,6 @@ function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardI
         />
       )}
       <Problem>{error}</Problem>
-    </article>
+    </Card>
   );
 }

@@ -6,9 +6,9 @@ import { RETRY_AFTER_MS, forgetJoin, isJoinKept, joinsBy, keepJoin } from './kep
 import { Notice, Problem } from './parts';
 import { Relays } from './Relays';
 import { ShutOut, isShutOut, useStanding } from './Standing';
-import { HIGHER_LINK, UNKNOWN_LINK, explain } from './words';
+import { HIGHER_LINK, type Noun, UNKNOWN_LINK, explain } from './words';
 
-export function Join({ client, invite }: { client: Tessellate; invite: string }) {
+export function Join({ client, invite, noun }: { client: Tessellate; invite: string; noun: Noun }) {
   const [refusal, setRefusal] = useState<{ reason: string; mayWorkLater: boolean }>();
   const connection = useConnection(client);
   const standing = useStanding(client);
@@ -19,7 +19,7 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
     const enter = (board: string) => {
       if (!isShown) return;
       forgetJoin(client, invite);
-      location.replace(`#/board/${board}`);
+      location.replace(`#/${noun}/${board}`);
     };
     const dismiss = (joins: { id: number }[]) => joins.forEach(({ id }) => void client.dismissChange(id));
     const join = () => void client.join(invite).then(enter, refuse);
@@ -31,7 +31,7 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
       const isPromised = mayWorkLater && isJoinKept(client, invite);
       dismiss(joinsBy(client, invite).slice(0, isPromised ? -1 : undefined));
       if (!isShown) return;
-      setRefusal({ reason: explain(error), mayWorkLater });
+      setRefusal({ reason: explain(error, noun), mayWorkLater });
       if (mayWorkLater) timer = window.setTimeout(join, RETRY_AFTER_MS);
     };
     const joined = client.boards.find(({ id, access }) => invite.startsWith(id) && access === 'member');
@@ -46,7 +46,7 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
       isShown = false;
       clearTimeout(timer);
     };
-  }, [client, invite]);
+  }, [client, invite, noun]);
   const isPromised = !refusal && (connection === 'offline' || connection === 'cut-off');
   useEffect(() => {
     if (isPromised) keepJoin(client, invite);
@@ -54,13 +54,15 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
   return (
     <Notice
-      title={refusal ? `This link does not work${refusal.mayWorkLater ? ' now' : ''}` : 'Joining the board…'}
+      title={
+        refusal ? `This link does not work${refusal.mayWorkLater ? ' now' : ''}` : `Joining the ${noun}…`
+      }
     >
       <Problem>{refusal?.reason ?? ''}</Problem>
       {refusal ? (
         <p>
           {refusal.mayWorkLater
-            ? 'This page keeps trying. Ask whoever sent it to open the board, or for a new link.'
+            ? `This page keeps trying. Ask whoever sent it to open the ${noun}, or for a new link.`
             : 'Ask whoever sent it for a new one.'}
         </p>
       ) : (

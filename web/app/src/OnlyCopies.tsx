@@ -1,19 +1,25 @@
 // Boards of which this browser has something that exists nowhere else.
 
 import { useCallback } from 'react';
-import type { BoardInfo, Tessellate } from 'tessellate-sync';
+import type { BoardId, BoardInfo, Tessellate } from 'tessellate-sync';
 
 import { useAnswer, useBoards } from './hooks';
 import { titleOf } from './words';
 
 const TITLES = new Intl.ListFormat('en');
 
-export function useOnlyCopies(client: Tessellate): BoardInfo[] {
+/** The boards on which some of this device's work was refused. */
+export function useRefusedWork(client: Tessellate): BoardId[] {
   const read = useCallback(() => client.diagnose(), [client]);
-  const refused = useAnswer(client, 'boards', read)?.filter(({ code }) => code === 'refused-work') ?? [];
+  const findings = useAnswer(client, 'boards', read) ?? [];
+  return findings.flatMap(({ code, board }) => (code === 'refused-work' && board ? board : []));
+}
+
+export function useOnlyCopies(client: Tessellate): BoardInfo[] {
+  const refused = useRefusedWork(client);
   return useBoards(client).filter(
     ({ id, access }) =>
-      access === 'creating' || access === 'deleted' || refused.some(({ board }) => board === id),
+      access === 'creating' || access === 'deleted' || refused.some((board) => board.startsWith(id)),
   );
 }
 

@@ -3,7 +3,7 @@
 import { useSyncExternalStore } from 'react';
 import type { BoardId, Tessellate } from 'tessellate-sync';
 
-import { useBoards } from './hooks';
+import { findBoard } from './space/lists';
 import { explain, titleOf } from './words';
 
 const DONE_SHOWS_MS = 5000;
@@ -51,9 +51,8 @@ export async function followRestore(board: BoardId, restoring: Promise<void>): P
 
 /** Each line names its board, unless that is the `open` one. */
 export function Restores({ client, open }: { client: Tessellate; open?: BoardId }) {
-  const [all, boards] = [useRestores(), useBoards(client)];
-  return [...all].map(([board, { state, reason }]) => {
-    const info = boards.find(({ id }) => id === board);
+  return [...useRestores()].map(([board, { state, reason }]) => {
+    const info = findBoard(client, board);
     const of = board === open || !info ? '' : ` of “${titleOf(info)}”`;
     return state === 'failed' ? (
       <section key={board} className="changes refused row" role="alert">

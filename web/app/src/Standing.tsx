@@ -1,11 +1,12 @@
 // Whether this browser is still one of its user's devices.
 
 import { useCallback } from 'react';
-import type { Standing, Tessellate } from 'tessellate-sync';
+import type { BoardInfo, Standing, Tessellate } from 'tessellate-sync';
 
 import { useAction, useAnswer, useBoards } from './hooks';
 import { OnlyCopies, useOnlyCopies } from './OnlyCopies';
 import { Confirm, Notice, Problem } from './parts';
+import { useList } from './space/lists';
 import { titleOf } from './words';
 
 const SHUT_OUT: Partial<Record<Standing, [title: string, advice: string]>> = {
@@ -43,6 +44,11 @@ export function reasonOf(standing: Standing | undefined): string | undefined {
   return standing && SHUT_OUT[standing]?.[0];
 }
 
+function GroupLink({ client, group }: { client: Tessellate; group: BoardInfo }) {
+  const noun = useList(client, group.id).isSpace ? 'space' : 'board';
+  return <a href={`#/${noun}/${group.id}`}>{titleOf(group, noun)}</a>;
+}
+
 export function ShutOut({ client, standing }: { client: Tessellate; standing: Standing }) {
   const [title = '', advice] = SHUT_OUT[standing] ?? [];
   const copies = useBoards(client).filter(({ access }) => access !== 'joining');
@@ -61,7 +67,7 @@ export function ShutOut({ client, standing }: { client: Tessellate; standing: St
           <ul>
             {copies.map((board) => (
               <li key={board.id}>
-                <a href={`#/board/${board.id}`}>{titleOf(board)}</a>
+                <GroupLink client={client} group={board} />
                 {onlyCopies.some(({ id }) => id === board.id) && ' (only here)'}
               </li>
             ))}

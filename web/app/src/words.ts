@@ -1,28 +1,40 @@
 // What the user reads, where the package speaks of groups, devices and tokens.
 
-import type { Role } from 'tessellate-sync';
+import type { Access, Role } from 'tessellate-sync';
 
 export const ROLES: Record<Role, string> = { viewer: 'Can view', editor: 'Can edit', admin: 'Admin' };
+
+export type Noun = 'board' | 'space';
+
+export const ONLY_HERE = 'Some of it is only on this device';
 
 /** Relays cannot tell a link that has ended from one that its maker has yet to send. */
 export const UNKNOWN_LINK = /invite link is unknown/;
 export const HIGHER_LINK = /lower role than the link/;
 
 /** The first pattern that matches the package's message gives the wording. */
-const EXPLANATIONS: [RegExp, string][] = [
-  [/without an admin/, 'A board needs an admin. Make someone else an admin first, or delete the board.'],
-  [/does not allow it|may read/, 'Your role on this board does not allow that.'],
-  [/is not a member/, 'You are no longer a member of this board.'],
+const explanations = (noun: Noun): [RegExp, string][] => [
+  [/without an admin/, `A ${noun} needs an admin. Make someone else an admin first, or delete the ${noun}.`],
+  [/owner cannot be removed/, 'Nobody can remove the owner or change its role.'],
+  [/only the group's owner/, 'Only the owner can do that.'],
+  [/board has been purged/, 'The board was purged.'],
+  [/moved to a group of its own/, 'The board has left the space.'],
+  [/knows of no such board/, 'The space has no such board.'],
+  [
+    /does not allow it|may read/,
+    `Your role ${noun === 'space' ? 'in' : 'on'} this ${noun} does not allow that.`,
+  ],
+  [/is not a member/, `You are no longer a member of this ${noun}.`],
   [HIGHER_LINK, 'You are a member already, and a link cannot raise your role. Ask an admin to change it.'],
   [/already a member/, 'They are a member already.'],
   [/no such member/, 'That member or link is gone already.'],
-  [/changed after this was asked/, 'The board changed in the meantime, and this would have undone that.'],
+  [/changed after this was asked/, `The ${noun} changed in the meantime, and this would have undone that.`],
   [/invite link has expired/, 'The link has expired.'],
   [
     UNKNOWN_LINK,
     'The relays do not know this link. If it is new, it may not have reached them yet. If not, it has expired or was ended.',
   ],
-  [/group has been deleted/, 'The board was deleted.'],
+  [/group has been deleted/, `The ${noun} was deleted.`],
   [/no such version/, 'That version has been deleted.'],
   [/do not supply this version/, 'The relays in reach do not have that version. Try again later.'],
   [/refused the version/, 'The board has no room for another version. An admin can delete some.'],
@@ -31,7 +43,7 @@ const EXPLANATIONS: [RegExp, string][] = [
   [/only an admin may/, 'Only an admin can do that.'],
   [/lost before the restore/, 'The connection was lost, so nothing was restored.'],
   [/closed before the restore|connected provider can restore/, 'The board was closed before that was done.'],
-  [/group's size/, 'The board is full.'],
+  [/group's size/, `The ${noun} is full.`],
   [/away too long/, 'This browser was away too long to learn whether it happened.'],
   [/two histories/, 'The relays gave two different histories of this board, so it cannot be changed.'],
   [/has been revoked/, 'This browser was revoked from another of your devices.'],
@@ -79,18 +91,36 @@ const EXPLANATIONS: [RegExp, string][] = [
   ],
 ];
 
-export function explain(error: unknown): string {
+export function explain(error: unknown, noun: Noun = 'board'): string {
   const message = error instanceof Error ? error.message : String(error);
-  const known = EXPLANATIONS.find(([pattern]) => pattern.test(message));
+  const known = explanations(noun).find(([pattern]) => pattern.test(message));
   return known?.[1] ?? `Something went wrong (${message}).`;
 }
 
-export function titleOf(board: { title: string } | undefined): string {
-  return board?.title.trim() ? board.title : 'Untitled board';
+export function titleOf(board: { title: string } | undefined, noun: Noun = 'board'): string {
+  return board?.title.trim() ? board.title : `Untitled ${noun}`;
 }
 
+const TITLE_ORDER = new Intl.Collator(undefined, { numeric: true });
+
+export const byTitle = (a: { title: string }, b: { title: string }): number =>
+  TITLE_ORDER.compare(a.title, b.title);
+
+/** Says how the user's time in a board or a space has ended, if it has. */
+export function endingOf(access: Access, noun: Noun): string | undefined {
+  const endings: Partial<Record<Access, string>> = {
+    removed: `You are no longer a member of this ${noun}.`,
+    deleted: `This ${noun} was deleted.`,
+    forked: `The relays gave two different histories of this ${noun}, so this device has stopped using it.`,
+  };
+  return endings[access];
+}
+
+const DATES = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+
 export function dateOf(ms: number): string {
-  return new Date(ms).toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+  // A title's date is another member's word, and formatting throws on one that is out of range.
+  return Number.isNaN(new Date(ms).getTime()) ? '' : DATES.format(ms);
 }
 
 export function count(number: number, noun: string): string {

@@ -48,7 +48,7 @@ export class Person {
     await page.getByLabel('Your name').fill(name);
     await page.getByRole('button', { name: 'Start' }).click();
     await page.getByRole('button', { name: 'Continue' }).click();
-    if (link) await page.locator('canvas.interactive').waitFor();
+    if (link) await page.locator(link.endsWith('/space') ? '.boards' : 'canvas.interactive').waitFor();
     return new Person(page, visitor.line);
   }
 
@@ -75,7 +75,7 @@ export class Person {
     await this.sees('Saved');
   }
 
-  async inviteLink(role: 'Can view' | 'Can edit'): Promise<string> {
+  async inviteLink(role: 'Can view' | 'Can edit' | 'Admin'): Promise<string> {
     await this.click('Share');
     await this.page.getByLabel('Role for the link').selectOption({ label: role });
     await this.click('Create link');

@@ -5,21 +5,16 @@ import type { BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { clearBoard } from '../clearing';
-import { useAction, useLive } from '../hooks';
+import { useAction, useBoards, useLive } from '../hooks';
 import { Confirm, Problem } from '../parts';
 import { FinishRecovery } from '../RecoveryKey';
 import type { Session } from '../session';
 import { reasonOf, useStanding } from '../Standing';
 import { storeOldImagesAgain } from '../whiteboard/old-images';
-import { count, titleOf } from '../words';
+import { count, endingOf, titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
-
-const ENDINGS: Partial<Record<BoardInfo['access'], string>> = {
-  removed: 'You are no longer a member of this board.',
-  deleted: 'This board was deleted.',
-  forked: 'The relays gave two different histories of this board, so this device has stopped using it.',
-};
+import type { Place } from './place';
 
 const GAPS: Partial<Record<Freshness, string>> = {
   offline: 'No relay is in reach. You see this device’s copy, and newer changes may be missing.',
@@ -33,17 +28,18 @@ const BLANKS: Partial<Record<Freshness, string>> = {
 };
 
 export function hasEnded({ access }: BoardInfo): boolean {
-  return access in ENDINGS;
+  return endingOf(access, 'board') !== undefined;
 }
 
 interface Props {
   session: Session;
   provider: TessellateProvider;
   info: BoardInfo;
+  place: Place;
   freshness: Freshness;
 }
 
-export function Banners({ session, provider, info, freshness }: Props) {
+export function Banners({ session, provider, info, place, freshness }: Props) {
   const { board, doc } = provider;
   const hasRefused = useLive(provider, 'save-state', () => provider.saveState === 'refused');
   const isSaving = useLive(provider, 'save-state', () => provider.saveState === 'saving');
@@ -53,12 +49,20 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const { run, error } = useAction();
   const [lacking, setLacking] = useState(0);
   const shutOut = reasonOf(useStanding(session.client));
-  const ending = shutOut ? `${shutOut}.` : ENDINGS[info.access];
+  const isPurged = info.access === 'deleted' && place.group.access !== 'deleted';
+  const ended = isPurged
+    ? 'This board was purged.'
+    : endingOf(info.access, place.isSpace ? 'space' : 'board');
+  const ending = shutOut ? `${shutOut}.` : ended;
   const isJoining = info.access === 'joining' && !shutOut;
   const gap =
     GAPS[freshness] ??
     (isJoining && 'This device has yet to be let in. Any other member who is online can do that.');
   const clear = () => run(() => clearBoard(session.client, board.id).then(() => location.replace('#/')));
+  const movedTo = useLive(provider, 'moved', () => provider.movedTo);
+  const isMemberThere = useBoards(session.client).some(({ id, role }) => id === movedTo && role);
+  const discard = () =>
+    run(() => board.discardRefused().then(() => location.replace(`#/space/${board.spaceId}`)));
   const restore = async () => {
     const copy = await storeOldImagesAgain(board, doc, await board.export({ ownCopy: true }));
     // On connecting, the device looks whether the board now has all that was refused.
@@ -80,6 +84,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
           <span className="grow lead">
             {ending ?? (!writable && 'You can now only view this board.')}
             {ending && hasCopy && ' This is your last copy of the board.'}
+            {isPurged && hasCopy && !hasRefused && ' It goes when you close it.'}
             {/* Until the device has answered, the document is empty and `saving`. */}
             {ending && !hasCopy && !isSaving && ' This device has no copy of the board.'}
             {hasRefused && ' Some of your changes were not saved; the download has them.'}
@@ -99,9 +104,27 @@ export function Banners({ session, provider, info, freshness }: Props) {
             />
           )}
           {shutOut && <a href="#/">Start again</a>}
-          {!shutOut && (info.access === 'removed' || info.access === 'deleted') && (
+          {!shutOut && isPurged && hasRefused && (
+            <Confirm label="Clear from this device" question="Erase this copy?" onConfirm={discard} />
+          )}
+          {/* Clearing a space takes all its boards, so only its card offers that. */}
+          {!shutOut && !place.isSpace && (info.access === 'removed' || info.access === 'deleted') && (
             <Confirm label="Clear from this device" question="Erase this copy?" onConfirm={clear} />
           )}
+        </div>
+      )}
+      {movedTo && (
+        <div className="banner wrap" role="alert">
+          <span className="grow lead">
+            This board has left the space. This copy no longer gets its changes.
+          </span>
+          {isMemberThere && <a href={`#/board/${movedTo}`}>Go to the board</a>}
+        </div>
+      )}
+      {place.entry?.trashedAt !== undefined && !ending && !movedTo && (
+        <div className="banner">
+          <span className="grow">This board is in the trash.</span>
+          {writable && <button onClick={() => run(() => board.untrash())}>Bring back</button>}
         </div>
       )}
       {gap && <div className="banner">{gap}</div>}

@@ -10,14 +10,17 @@ import { Avatar, Logo, NameField, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
 import { Restores, useRestores } from '../Restores';
 import type { Session } from '../session';
+import { useList } from '../space/lists';
 import { Whiteboard } from '../whiteboard/Whiteboard';
 import { titleOf } from '../words';
 import { Banners, Blank, hasEnded } from './Banners';
+import { SHARING } from './Detach';
 import { History } from './History';
 import { Indicator, useFreshness } from './Indicator';
 import { bindLateChanges } from './late-changes';
 import { Notes } from './Notes';
 import { useOwnName, usePeople } from './people';
+import { type Place, usePlace } from './place';
 import { Share } from './Share';
 
 interface PageProps {
@@ -27,18 +30,32 @@ interface PageProps {
   onUnstored: (id: BoardId | undefined) => void;
 }
 
-export default function BoardPage({ session, id, onUnstored }: PageProps) {
-  const { client } = session;
-  const info = useBoards(client).find((board) => board.id === id);
-  const provider = useProvider(session, info?.id);
-  if (!info) {
+export default function BoardPage(props: PageProps) {
+  const group = useBoards(props.session.client).find(({ id }) => props.id.startsWith(id));
+  if (group) return <BoardOfGroup {...props} group={group} />;
+  return (
+    <Notice title="This board is not on this device">
+      <p>
+        If you are a member, it opens as soon as it arrives. If not, ask one of its admins for an invite link:
+        a board’s address works only for its members.
+      </p>
+      <a href="#/">Your boards</a>
+    </Notice>
+  );
+}
+
+function BoardOfGroup({ session, id, group, onUnstored }: PageProps & { group: BoardInfo }) {
+  const isLoaded = useList(session.client, group.id).boards.length > 0;
+  const place = usePlace(session.client, group, id);
+  const provider = useProvider(session, place && id);
+  if (!place && !isLoaded) return <p className="blank">Loading the board…</p>;
+  if (!place) {
     return (
-      <Notice title="This board is not on this device">
+      <Notice title="This board is not in the space">
         <p>
-          If you are a member, it opens as soon as it arrives. If not, ask one of its admins for an invite
-          link: a board’s address works only for its members.
+          If it is new, it opens as soon as it arrives. If not, it was purged, or its address is mistyped.
         </p>
-        <a href="#/">Your boards</a>
+        <a href={`#/space/${group.id}`}>The space’s boards</a>
       </Notice>
     );
   }
@@ -47,7 +64,7 @@ export default function BoardPage({ session, id, onUnstored }: PageProps) {
       <OpenBoard
         key={provider.doc.guid}
         session={session}
-        info={info}
+        place={place}
         provider={provider}
         onUnstored={onUnstored}
       />
@@ -76,17 +93,26 @@ function useProvider({ client, name }: Session, id: BoardId | undefined) {
 }
 
 interface Props extends Omit<PageProps, 'id'> {
-  info: BoardInfo;
+  place: Place;
   provider: TessellateProvider;
 }
 
-function OpenBoard({ session, info, provider, onUnstored }: Props) {
+function OpenBoard({ session, place, provider, onUnstored }: Props) {
   const { client, name } = session;
+  const [{ group, isSpace, entry }, { id }] = [place, provider.board];
+  const isFirst = id === group.id;
+  const isDeleted = useLive(provider, 'access', () => provider.access === 'deleted');
+  const info: BoardInfo = isFirst
+    ? group
+    : { ...group, id, title: entry?.title ?? '', ...(isDeleted && { access: 'deleted', role: undefined }) };
   const writable = useLive(provider, 'writable', () => provider.writable);
   const freshness = useFreshness(client, provider, info);
-  const people = usePeople(client, provider);
-  useOwnName(client, info, name);
-  const [isSharing, setSharing] = useState(false);
+  const people = usePeople(client, provider, isSpace);
+  useOwnName(client, group, name, isSpace);
+  const [isSharing, setSharing] = useState(location.hash.endsWith(SHARING));
+  useEffect(() => {
+    if (location.hash === `#/board/${id}${SHARING}`) location.replace(`#/board/${id}`);
+  }, [id]);
   const [showsHistory, setShowsHistory] = useState(false);
   if (showsHistory && !writable) setShowsHistory(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
@@ -115,6 +141,11 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
         <a href="#/" className="back" aria-label="Your boards" title="Your boards">
           ‹ <Logo />
         </a>
+        {isSpace && (
+          <a href={`#/space/${group.id}`} className="crumb" title="All the boards of this space">
+            {titleOf(group, 'space')}
+          </a>
+        )}
         <NameField
           className={askedTitle === undefined ? 'title' : 'title waiting'}
           aria-label="Title"
@@ -161,7 +192,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
         {showsNotes && <Notes provider={provider} writable={writable} />}
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
-      <Banners session={session} provider={provider} info={info} freshness={freshness} />
+      <Banners session={session} provider={provider} info={info} place={place} freshness={freshness} />
       {!showsHistory && <Restores client={client} open={info.id} />}
       {showsHistory && (
         <History
@@ -175,13 +206,14 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
       {isSharing && !isOver ? (
         <Share
           client={client}
-          board={provider.board}
-          info={info}
-          people={people}
+          info={group}
+          noun={isSpace ? 'space' : 'board'}
+          detachable={isFirst || entry?.movedTo ? undefined : provider}
+          nameOf={people.nameOf}
           onClose={() => setSharing(false)}
         />
       ) : (
-        <Changes client={client} about={({ board }) => board === info.id} nameOf={people.nameOf} />
+        <Changes client={client} about={({ board }) => board === group.id} nameOf={people.nameOf} />
       )}
     </div>
   );

@@ -6,11 +6,12 @@ import type { Board, ChangeInfo, Invite, Role, Tessellate } from 'tessellate-syn
 import { ofType, useWaiting } from '../Changes';
 import { useAnswer } from '../hooks';
 import { CopyButton, Copyable, RolePicker } from '../parts';
-import { ROLES, count, dateOf } from '../words';
+import { type Noun, ROLES, count, dateOf } from '../words';
 
 interface Props {
   client: Tessellate;
   board: Board;
+  noun: Noun;
   ask: (change: Promise<unknown>) => void;
 }
 
@@ -20,7 +21,7 @@ interface Link extends Invite {
   secret: string | undefined;
 }
 
-export function Links({ client, board, ask }: Props) {
+export function Links({ client, board, noun, ask }: Props) {
   const read = useCallback(() => readLinks(client, board), [client, board]);
   const { links = [], ended = [] } = useAnswer(client, 'boards', read) ?? {};
   const waiting = useWaiting(client, board.id);
@@ -48,7 +49,7 @@ export function Links({ client, board, ask }: Props) {
       </div>
       {showsMade && (
         <>
-          <Copyable label="Invite link" text={urlOf(made)} />
+          <Copyable label="Invite link" text={urlOf(made, noun)} />
           <small>To try it yourself, open it in a private window. Tabs of this browser are all you.</small>
         </>
       )}
@@ -82,7 +83,7 @@ export function Links({ client, board, ask }: Props) {
             ) : (
               <span className="row controls">
                 {link.secret ? (
-                  <CopyButton text={urlOf(link.secret)} />
+                  <CopyButton text={urlOf(link.secret, noun)} />
                 ) : (
                   <small>Made on another device</small>
                 )}
@@ -131,6 +132,6 @@ function invitesOf({ asked, askedAt, state, endedInvites }: ChangeInfo): string[
   return state === 'committed' && askedAt + asked.validForSeconds * 1000 > Date.now() ? [asked.invite] : [];
 }
 
-function urlOf(secret: string): string {
-  return `${location.origin}/#/join/${secret}`;
+function urlOf(secret: string, noun: Noun): string {
+  return `${location.origin}/#/join/${secret}${noun === 'space' ? '/space' : ''}`;
 }

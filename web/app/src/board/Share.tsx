@@ -1,39 +1,53 @@
-import { useCallback } from 'react';
-import type { Board, BoardInfo, Tessellate } from 'tessellate-sync';
+import { useMemo } from 'react';
+import type { BoardInfo, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
 
 import { Changes, ofType, useAsking, useWaiting } from '../Changes';
-import { useAnswer } from '../hooks';
 import { Avatar, Confirm, Dialog, Problem, RolePicker } from '../parts';
-import { ROLES } from '../words';
+import { OwnerPicker, speaksForOwner } from '../space/Owner';
+import { type Noun, ROLES } from '../words';
+import { Detach } from './Detach';
 import { Links } from './Links';
-import type { People } from './people';
+import { useMembers } from './people';
 
 interface Props {
   client: Tessellate;
-  board: Board;
+  /** The group, which is all that can be shared. */
   info: BoardInfo;
-  people: People;
+  noun: Noun;
+  /** That of an open board which could leave the space. */
+  detachable?: TessellateProvider | undefined;
+  nameOf: (user: UserId) => string;
   onClose: () => void;
 }
 
-export function Share({ client, board, info, people, onClose }: Props) {
-  const read = useCallback(() => board.members(), [board]);
-  const members = useAnswer(client, 'boards', read) ?? [];
+export function Share({ client, info, noun, detachable, nameOf, onClose }: Props) {
+  const board = useMemo(() => client.board(info.id), [client, info.id]);
+  const { members } = useMembers(client, info.id);
   const waiting = useWaiting(client, board.id);
   const { ask, error } = useAsking(client);
   const isAdmin = info.role === 'admin';
+  const candidates = members.filter(({ role }) => role !== 'owner');
+  const mayNameOwner = noun === 'space' && speaksForOwner(client, info) && candidates.length > 0;
   const isEnding = waiting.some(({ type }) => type === 'leave' || type === 'delete');
-  const rank = (user: string) => (user === client.user ? '' : people.nameOf(user));
+  const rank = (user: string) => (user === client.user ? '' : nameOf(user));
 
   return (
-    <Dialog title="Share this board" onClose={onClose}>
-      {isAdmin ? <Links client={client} board={board} ask={ask} /> : <p>Only admins can invite people.</p>}
+    <Dialog title={`Share this ${noun}`} onClose={onClose}>
+      {noun === 'space' && (
+        <p>Members can open all the boards of this space, and those that are made later.</p>
+      )}
+      {isAdmin ? (
+        <Links client={client} board={board} noun={noun} ask={ask} />
+      ) : (
+        <p>Only admins can invite people.</p>
+      )}
+      {isAdmin && detachable && <Detach provider={detachable} members={members} ask={ask} />}
       <h3>Members</h3>
       <ul>
         {members
           .toSorted((a, b) => rank(a.user).localeCompare(rank(b.user)))
           .map(({ user, role }) => {
-            const [name, isSelf] = [people.nameOf(user), user === client.user];
+            const [name, isSelf] = [nameOf(user), user === client.user];
             const nextRole = ofType(waiting, 'setRole').find((asked) => asked.user === user)?.role;
             return (
               <li key={user}>
@@ -70,17 +84,25 @@ export function Share({ client, board, info, people, onClose }: Props) {
             );
           })}
       </ul>
+      {mayNameOwner && (
+        <OwnerPicker members={candidates} nameOf={nameOf} onPick={(user) => ask(board.setOwner(user))} />
+      )}
       <Problem>{error}</Problem>
-      <Changes client={client} about={(change) => change.board === board.id} nameOf={people.nameOf} />
+      <Changes client={client} about={(change) => change.board === board.id} nameOf={nameOf} />
       {!isEnding && (
-        <footer className="row">
+        <footer className="row wrap">
+          {noun === 'board' && info.role !== 'viewer' && (
+            <a className="grow lead" href={`#/space/${info.id}`}>
+              More boards for these members
+            </a>
+          )}
           {members.length > 1 && (
             <Confirm label="Leave" question="Really leave?" onConfirm={() => ask(board.leave())} />
           )}
           {isAdmin && (
             <Confirm
-              label="Delete board"
-              question="Delete for everyone?"
+              label={`Delete ${noun}`}
+              question={noun === 'space' ? 'Delete all its boards for everyone?' : 'Delete for everyone?'}
               onConfirm={() => ask(board.delete())}
             />
           )}

@@ -26,7 +26,7 @@ export interface Contents {
   notes: string;
 }
 
-export async function readContents(board: Board, update: Uint8Array): Promise<Contents> {
+export async function readContents(board: Board, update: Uint8Array, isLastCopy = false): Promise<Contents> {
   const doc = new Y.Doc();
   Y.applyUpdate(doc, update);
   const elements = place(toElements(new ShapeStore(doc).read()), middleOf).map(finish);
@@ -40,11 +40,7 @@ export async function readContents(board: Board, update: Uint8Array): Promise<Co
     async (id) =>
       (files[id] = await Promise.any((images.get(id) ?? []).map((image) => loadImage(board, id, image)))),
   );
-  const access = board.info?.access;
-  await whileAnySettles(
-    loads,
-    access === 'removed' || access === 'deleted' ? LAST_COPY_WAIT_MS : IMAGE_WAIT_MS,
-  );
+  await whileAnySettles(loads, isLastCopy ? LAST_COPY_WAIT_MS : IMAGE_WAIT_MS);
 
   const missingImages = [...wanted].filter((id) => !(id in files)).length;
   return {

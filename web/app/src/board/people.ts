@@ -1,12 +1,14 @@
 // Names. Relays know users only by key, so names travel in presence and in the document.
-// A viewer cannot write there, and puts its name in the list of members.
+// A viewer cannot write there, and puts its name in the list of members. So does everyone in a space.
 
-import { useCallback, useEffect, useState } from 'react';
-import type { BoardInfo, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
+import { useCallback, useEffect, useMemo, useState } from 'react';
+import type { BoardInfo, Member, SpaceId, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
+import type { Doc } from 'yjs';
 
 import { useAnswer } from '../hooks';
 
 const MAX_NAME_LENGTH = 40;
+const UNNAMED = 'Unnamed';
 
 export interface People {
   nameOf: (user: UserId) => string;
@@ -19,9 +21,22 @@ export function nameIn(person: unknown): string {
   return typeof name === 'string' ? name.slice(0, MAX_NAME_LENGTH) : '';
 }
 
-export function useOwnName(client: Tessellate, { id, role }: BoardInfo, name: string): void {
+export function recordNames(doc: Doc, members: Member[]): void {
+  doc.transact(() => {
+    for (const member of members)
+      if (member.name) doc.getMap('people').set(member.user, { name: nameIn(member) });
+  });
+}
+
+export function useOwnName(
+  client: Tessellate,
+  { id, access, role }: BoardInfo,
+  name: string,
+  isSpace: boolean,
+): void {
+  const isWanted = access === 'member' && (role === 'viewer' || isSpace);
   useEffect(() => {
-    if (role !== 'viewer') return;
+    if (!isWanted) return;
     const tell = async () => {
       const isNamed = (await client.board(id).members()).some(
         (member) => member.user === client.user && member.name,
@@ -32,15 +47,22 @@ export function useOwnName(client: Tessellate, { id, role }: BoardInfo, name: st
       if (!isNamed && !isAsked) await client.board(id).setName(name);
     };
     tell().catch(console.warn);
-  }, [client, id, role, name]);
+  }, [client, id, isWanted, name]);
 }
 
-export function usePeople(client: Tessellate, provider: TessellateProvider): People {
-  const readMembers = useCallback(
-    async () => new Map((await provider.board.members()).map((member) => [member.user, nameIn(member)])),
-    [provider],
-  );
-  const ownNames = useAnswer(client, 'boards', readMembers);
+/** A group's members, with the names that they have put in its list. */
+export function useMembers(client: Tessellate, group: SpaceId) {
+  const read = useCallback(() => client.board(group).members(), [client, group]);
+  const answer = useAnswer(client, 'boards', read);
+  return useMemo(() => {
+    const members: Member[] = answer ?? [];
+    const names = new Map(members.map((member) => [member.user, nameIn(member)]));
+    return { members, names, nameOf: (user: UserId) => names.get(user) || UNNAMED };
+  }, [answer]);
+}
+
+export function usePeople(client: Tessellate, provider: TessellateProvider, isSpace: boolean): People {
+  const { names: ownNames } = useMembers(client, provider.board.spaceId);
   const [people, setPeople] = useState<People>({ nameOf: () => '', present: [] });
   // Restoring a version takes later members' names out of the document.
   const [met] = useState(() => new Map<UserId, string>());
@@ -51,16 +73,15 @@ export function usePeople(client: Tessellate, provider: TessellateProvider): Peo
       const present = presentNames(provider);
       for (const [user, person] of recorded) met.set(user, nameIn(person));
       for (const [user, name] of present) met.set(user, name);
-      // Whoever can write records the names of those it meets.
-      if (provider.writable && provider.synced) {
+      // Whoever can write records the names of those it meets. In a space, a mere visit would then mark the board unread.
+      if (!isSpace && provider.writable && provider.synced) {
         for (const [user, name] of met) if (!recorded.has(user)) recorded.set(user, { name });
       }
       const summary = JSON.stringify([[...present], recorded.size]);
       if (summary === shown) return;
       shown = summary;
       setPeople({
-        nameOf: (user) =>
-          present.get(user) ?? (ownNames?.get(user) || nameIn(recorded.get(user)) || 'Unnamed'),
+        nameOf: (user) => present.get(user) ?? (ownNames.get(user) || nameIn(recorded.get(user)) || UNNAMED),
         present: [...present.keys()],
       });
     };
@@ -73,7 +94,7 @@ export function usePeople(client: Tessellate, provider: TessellateProvider): Peo
       provider.off('synced', update);
       recorded.unobserve(update);
     };
-  }, [provider, ownNames, met]);
+  }, [provider, ownNames, met, isSpace]);
   return people;
 }
 

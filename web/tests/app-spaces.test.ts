@@ -1,0 +1,328 @@
+// Spaces in the app: the list, one invitation, the trash and the owner.
+
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { after, afterEach, test } from 'node:test';
+
+import { Person } from './support/person.js';
+import { arrive, button, confirm, goHome, row } from './support/screens.js';
+import { World, eventually } from './support/world.js';
+
+const world = await World.start();
+afterEach(() => world.closeProfiles());
+after(() => world.stop());
+
+const card = ({ page }: Person, title: string) => page.locator('article', { hasText: title });
+
+const lists = ({ page }: Person, titles: string[], selector = '.boards strong') =>
+  eventually(async () => assert.deepEqual(await page.locator(selector).allTextContents(), titles));
+
+const hasUnread = (person: Person, titles: string[]) => lists(person, titles, 'article:has(.unread) strong');
+
+async function open(person: Person, title: string): Promise<void> {
+  await card(person, title).getByRole('link').click();
+  await person.page.locator('canvas.interactive').waitFor();
+}
+
+async function toList({ page }: Person): Promise<void> {
+  await page.getByTitle('All the boards of this space').click();
+  await page.getByRole('heading', { name: 'Boards', exact: true }).waitFor();
+}
+
+async function write(person: Person, text: string): Promise<void> {
+  await person.type(text);
+  await person.sees('Saving…');
+  await person.sees('Saved');
+}
+
+/** Ada's space “Design”, with her at its list. Its board “Plan” has notes. */
+async function design(): Promise<Person> {
+  const ada = await arrive(world, 'Ada');
+  await ada.page.getByLabel('Title of a new board').fill('Design');
+  await ada.click('New space');
+  await lists(ada, ['Design', 'First board']);
+  await ada.createBoard('Plan');
+  await write(ada, 'Ship it');
+  await toList(ada);
+  return ada;
+}
+
+async function invite(ada: Person, name: string, role: 'Can view' | 'Can edit' | 'Admin'): Promise<Person> {
+  const person = await arrive(world, name, await ada.inviteLink(role));
+  await card(person, 'Plan').waitFor();
+  return person;
+}
+
+async function downloadedNotes(person: Person): Promise<string> {
+  const [file] = await Promise.all([person.page.waitForEvent('download'), person.click('Download my copy')]);
+  return (JSON.parse(readFileSync(await file.path(), 'utf8')) as { notes: string }).notes;
+}
+
+const trash = (person: Person, title: string) => person.click(`Move “${title}” to the trash`);
+const openTrash = ({ page }: Person) => page.getByRole('button', { name: /^Trash/ }).click();
+
+test('one link opens every board, and the list marks what a colleague has written, also after a reload', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Can edit');
+  await lists(bo, ['Design', 'First board', 'Plan']);
+  await hasUnread(bo, ['Plan']);
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+  await bo.sees('Saved');
+  await toList(bo);
+  await hasUnread(bo, []);
+
+  const markup = '<img src=x onerror=alert(1)>';
+  await bo.createBoard(markup);
+  await write(bo, 'Hello');
+  // Bo's visit to “Plan” came first, and has left no mark.
+  await hasUnread(ada, [markup]);
+  await goHome(ada);
+  await ada.page.reload();
+  await card(ada, 'A space with 4 boards').getByText('1 unread').waitFor();
+  await ada.createBoard('Alone');
+  await goHome(ada);
+  await card(ada, 'Design').getByRole('link').click();
+  await open(ada, markup);
+  await ada.page.reload();
+  await ada.seesNotes('Hello');
+  await ada.page.getByLabel('Title', { exact: true }).fill('Sketch');
+  await ada.page.keyboard.press('Enter');
+  await ada.click('Share');
+  await row(ada.page, 'Bo').waitFor();
+  await toList(bo);
+  await lists(bo, ['Design', 'First board', 'Plan', 'Sketch']);
+});
+
+test('a viewer opens the boards and the trash, and is offered no change', async () => {
+  const ada = await design();
+  await trash(ada, 'First board');
+  const vi = await invite(ada, 'Vi', 'Can view');
+  await vi.sees('View only');
+  await lists(vi, ['Design', 'Plan']);
+  assert.equal(await vi.page.locator('main button, main input').count(), 0);
+  await openTrash(vi);
+  await row(vi.page, 'First board').waitFor();
+  assert.deepEqual(await vi.page.locator('dialog button').allTextContents(), ['✕']);
+  await vi.click('Close');
+  await open(vi, 'Plan');
+  await vi.seesNotes('Ship it');
+  await vi.sees('View only');
+  assert.equal(await vi.page.getByLabel('Title', { exact: true }).isEditable(), false);
+});
+
+test('by keyboard a board goes to the trash and comes back whole, and only a confirmed purge ends it', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Can edit');
+  const { keyboard } = bo.page;
+  await card(bo, 'Plan').getByRole('link').focus();
+  await keyboard.press('Tab');
+  await keyboard.press('Enter');
+  await lists(ada, ['Design', 'First board']);
+  await bo.page.reload();
+  await button(bo.page, 'Trash (1)').press('Enter');
+  await row(bo.page, 'Plan').waitFor();
+  assert.equal(await button(bo.page, 'Purge').count(), 0);
+  for (const key of ['Tab', 'Tab', 'Enter']) await keyboard.press(key);
+  await bo.sees('The trash is empty.');
+  await keyboard.press('Escape');
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+
+  await trash(ada, 'Plan');
+  await trash(ada, 'First board');
+  await bo.sees('This board is in the trash.');
+  await openTrash(ada);
+  await button(row(ada.page, 'Plan'), 'Purge').click();
+  await ada.page.keyboard.press('Escape');
+  await write(bo, ' soon');
+  await openTrash(ada);
+  await confirm(row(ada.page, 'Plan'), 'Purge');
+  await lists(ada, ['First board'], 'dialog li a');
+  await bo.sees(/^This board was purged\./);
+  assert.equal(await downloadedNotes(bo), 'Ship it soon');
+  await bo.page.reload();
+  await bo.sees('This board is not in the space');
+});
+
+test('an edit that crosses a purge can be downloaded, also after a reload', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Can edit');
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+  await bo.sees('Saved');
+  bo.line.cut();
+  await bo.type(' late');
+  await bo.sees('On this device only');
+  await trash(ada, 'Plan');
+  await trash(ada, 'First board');
+  await openTrash(ada);
+  await confirm(ada.page, 'Purge all');
+  await ada.sees('The trash is empty.');
+  bo.line.mend();
+  await bo.sees('Not saved');
+  await goHome(bo);
+  await bo.page.reload();
+  await card(bo, 'Some of it is only on this device').getByRole('link').click();
+  await card(bo, 'A purged board').waitFor();
+  await open(bo, 'A purged board');
+  assert.equal(await downloadedNotes(bo), 'Ship it late');
+  await confirm(bo.page, 'Clear from this device');
+  await lists(bo, ['Design']);
+});
+
+test('the purge of an admin who was demoted meanwhile is refused, says so, and leaves the board', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Admin');
+  await trash(ada, 'Plan');
+  await openTrash(bo);
+  await row(bo.page, 'Plan').waitFor();
+  await ada.click('Share');
+  await row(ada.page, 'Bo').waitFor();
+  bo.line.cut();
+  await confirm(bo.page, 'Purge');
+  await bo.sees('Not done until three relays are in reach');
+  assert.ok(await button(bo.page, 'Bring back').isDisabled());
+  await ada.page.getByLabel('Role of Bo').selectOption('editor');
+  await row(ada.page, 'Still').waitFor({ state: 'hidden' });
+  bo.line.mend();
+  await bo.sees('Not done: Purge 1 board.');
+  await bo.page.reload();
+  await bo.sees('Not done: Purge 1 board.');
+  await bo.click('Dismiss');
+  await openTrash(bo);
+  await bo.click('Bring back');
+  await bo.click('Close');
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+});
+
+test('members see the owner, whom no admin can remove, and who brings a deleted space back', async () => {
+  const ada = await design();
+  const company = await invite(ada, 'Company', 'Can view');
+  await trash(ada, 'First board');
+  await ada.click('Share');
+  await ada.page.getByText('Choose an owner').click();
+  const option = ada.page.getByRole('option', { name: /^Company/ });
+  await ada.page.getByLabel('New owner').selectOption(await option.getAttribute('value'));
+  await confirm(ada.page, 'Make owner');
+  await row(ada.page, 'Company').getByText('Owner').waitFor();
+  assert.equal(await row(ada.page, 'Company').locator('button, select').count(), 0);
+  assert.equal(await ada.page.getByText('Choose an owner').count(), 0);
+  await ada.click('Close');
+  await ada.sees('Owned by Company');
+  await company.sees('Owned by you');
+  await openTrash(ada);
+  await row(ada.page, 'First board').waitFor();
+  assert.equal(await button(ada.page, 'Purge').count(), 0);
+  await ada.click('Close');
+
+  await ada.click('Share');
+  await confirm(ada.page, 'Delete space');
+  await ada.sees(/^This space was deleted\./);
+  await ada.page.reload();
+  await open(ada, 'Plan');
+  await ada.seesNotes('Ship it');
+  await goHome(company);
+  await company.click('Bring back');
+  await ada.sees('Saved');
+  await write(ada, ' again');
+  await card(company, 'Design').getByRole('link').click();
+  await openTrash(company);
+  await confirm(company.page, 'Purge');
+  await company.sees('The trash is empty.');
+  await company.click('Close');
+  await open(company, 'Plan');
+  await company.seesNotes('Ship it again');
+});
+
+test('a board that is shared alone lets in a guest and no further, and a colleague’s offline edit follows it', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Can edit');
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+  await bo.sees('Saved');
+  await open(ada, 'Plan');
+  await ada.click('Share');
+  await row(ada.page, 'Bo').waitFor();
+  bo.line.cut();
+  await bo.type(' offline');
+  await bo.sees('On this device only');
+  await confirm(ada.page, 'Share only this board');
+  await ada.page.getByRole('dialog', { name: 'Share this board' }).getByText('Bo', { exact: true }).waitFor();
+  await ada.click('Close');
+  const guest = await arrive(world, 'Guest', await ada.inviteLink('Can view'));
+  await guest.seesNotes('Ship it');
+  bo.line.mend();
+  await guest.seesNotes('Ship it offline');
+  await goHome(guest);
+  await lists(guest, ['Plan']);
+
+  await bo.page.getByRole('link', { name: 'Go to the board' }).click();
+  await bo.page.getByTitle('All the boards of this space').waitFor({ state: 'hidden' });
+  await bo.seesNotes('Ship it offline');
+  await bo.sees('Saved');
+  await write(bo, ' and on');
+  await ada.seesNotes('Ship it offline and on');
+  await goHome(bo);
+  await lists(bo, ['Design', 'Plan']);
+  await card(bo, 'Design').getByRole('link').click();
+  await openTrash(bo);
+  await row(bo.page, 'It has left the space').waitFor();
+  assert.equal(await button(bo.page, 'Bring back').count(), 0);
+});
+
+test('a space that is made offline goes out later, and a mistyped address makes no board', async () => {
+  const ada = await arrive(world, 'Ada');
+  await ada.createBoard('Alone');
+  await goHome(ada);
+  ada.line.cut();
+  await ada.page.getByLabel('Title of a new board').fill('Design');
+  await ada.click('New space');
+  await lists(ada, ['Design', 'First board']);
+  await open(ada, 'First board');
+  await ada.type('On a train');
+  await ada.sees('On this device only');
+  ada.line.mend();
+  await ada.sees('Saved');
+  const address = ada.page.url();
+  await ada.page.goto(address.slice(0, -1) + (address.endsWith('0') ? '1' : '0'));
+  await ada.sees('This board is not in the space');
+  await ada.page.getByRole('link', { name: 'The space’s boards' }).click();
+  const bo = await arrive(world, 'Bo', await ada.inviteLink('Can view'));
+  await lists(bo, ['Design', 'First board']);
+  await open(bo, 'First board');
+  await bo.seesNotes('On a train');
+});
+
+test('a single board becomes a space, and its earlier link still leads to it', async () => {
+  const ada = await arrive(world, 'Ada');
+  await ada.createBoard('Alone');
+  await write(ada, 'Old');
+  const link = await ada.inviteLink('Can edit');
+  await ada.click('Share');
+  await ada.page.getByRole('link', { name: 'More boards for these members' }).click();
+  await ada.createBoard('Plan');
+  const bo = await arrive(world, 'Bo', link);
+  await bo.seesNotes('Old');
+  await toList(bo);
+  await lists(bo, ['Alone', 'Plan']);
+});
+
+test('a removed member keeps its copies of the boards until it clears the space', async () => {
+  const ada = await design();
+  const bo = await invite(ada, 'Bo', 'Can edit');
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+  await ada.click('Share');
+  await confirm(row(ada.page, 'Bo'), 'Remove');
+  await bo.sees(/^You are no longer a member of this space\./);
+  await goHome(bo);
+  await bo.page.reload();
+  await card(bo, 'A space with').getByRole('link').click();
+  await open(bo, 'Plan');
+  await bo.seesNotes('Ship it');
+  await goHome(bo);
+  await confirm(bo.page, 'Clear');
+  await lists(bo, []);
+});
