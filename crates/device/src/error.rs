@@ -16,7 +16,7 @@ pub enum Error {
     Moved(tessellate_wire::GroupId),
     #[error("this device knows of no such board")]
     NoSuchBoard,
-    #[error("this board's id has a mistyped digit")]
+    #[error("there is no such board: its id has a mistyped digit")]
     MistypedBoard,
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },

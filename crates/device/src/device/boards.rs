@@ -33,7 +33,6 @@ impl<S: Store, D: Document> Device<S, D> {
                 crate::membership::Error::Invalid("this id is reserved for a group's titles".into()).into()
             );
         }
-        self.check_spelling(id)?;
         if !self.prepare_board(id) {
             return Err(crate::StoreError("a board was opened before it was loaded".into()).into());
         }
@@ -147,9 +146,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Call it before changing the document.
     pub fn check_writable(&self, id: BoardId) -> Result<(), Error> {
         self.core.context.rows.check()?;
-        if !self.boards.contains_key(&id) {
-            self.check_spelling(id)?;
-        }
+        self.check_spelling(id)?;
         match self.core.standing(id.group) {
             _ if self.is_purged(id) => Err(Error::Purged),
             Standing::Creator | Standing::Writer => self.check_unmoved(id),

@@ -9,6 +9,8 @@ use crate::{Document, Error, Store};
 impl<S: Store, D: Document> Device<S, D> {
     /// Like [`Device::open_board`], but the board keeps its news until it is [watched](Device::set_watched).
     pub fn open_unwatched_board(&mut self, id: BoardId, document: D) -> Result<(), Error> {
+        // Such an app edits first and asks later, so it must hear of a mistyped id now.
+        self.check_spelling(id)?;
         let had_news = has_news(&self.core.context.rows, id);
         self.open_board(id, document)?;
         self.unwatched.insert(id, (!had_news).then(|| self.count_foreign_edits(id)));

@@ -225,7 +225,10 @@ fn a_mistyped_id_makes_no_board_even_offline() {
     world.isolate(bob);
     let refusal = Err(tessellate_device::Error::MistypedBoard);
     world.act(bob, |core| {
-        assert_eq!(core.open_board(mistyped, tessellate_device::YrsDocument::from_random(1)), refusal);
+        assert_eq!(
+            core.open_unwatched_board(mistyped, tessellate_device::YrsDocument::from_random(1)),
+            refusal
+        );
         assert_eq!(core.apply_edit(mistyped, vec![0, 0]).map(drop), refusal);
         assert_eq!(core.rename_board(mistyped, "Plans").map(drop), refusal);
         assert_eq!(core.add_attachment(mistyped, b"a file").map(drop), refusal);
