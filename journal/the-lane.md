@@ -1,14 +1,100 @@
 # The lane: what a node does for one edit, cursor or copy
 
+**The sockets, the turns and huge pages were changed, and the lane as planned was not built. The required 230 µs an edit is missed.**
+
+## The problem
+
+Main threads were 75 to 85% busy at the peak, and an edit cost 320 to 337 µs against the 230 that are required. [The first round](#the-first-round) and [cheaper edits](cheaper-edits.md) had each gained about 5%.
+The plan was one entry for each busy board, with a stamped verdict on access. So we first took a profile by call tree, of `workday --scale 0.7` at 780c5142 on a busy machine.
+
+| With all that it calls | % of a node, before | After |
+|---|---|---|
+| TCP writes. A quarter of that wakes the lab's devices. | 21.1 | 23.5 |
+| TCP reads and polling | 3.8 | 4.2 |
+| TLS, WebSocket frames and the banks of sockets | 8.7 | 4.4 |
+| The gateway, from a frame to the owner's queue | 1.8 | 1.7 |
+| The owner's checks of an edit | 0.7 | 0.6 |
+| Of those, access | 0.1 | |
+| Its batch, its log and its encoding for viewers | 1.4 | 1.3 |
+| Cursors, from devices and from peers, with their ticks | 2.1 | 1.5 |
+| Looking ahead for boards' entries, for devices' requests | 0.6 | 0.7 |
+| Fan-out and the sessions' queues | 2.1 | 1.7 |
+| Working out the next deadline | 0.8 | 0.2 |
+| **All of the main thread** | **73.5** | **57.8** |
+
+*After* has no large teams, and its nodes took turns only at beats. Its whole is smaller, so a cost that stayed has a larger share.
+
+**All that such an entry could touch is 9% of a node, and the verdict 0.1%.** We did not build it, and that rests on this profile and on no trial. The time went to what the table shows to be larger.
+
+## What each step gains
+
+[`switches.py`](the-lane/switches.py) has each node draw its switches anew every second. Nodes and seconds have their own terms in the fit, so it shows half a percent on a machine with a load of 300.
+[`pages-and-turns.patch`](the-lane/pages-and-turns.patch) applies to a9f9cc3d and ran at scale 0.7, and [`pace.patch`](the-lane/pace.patch) to 9e1e8dda at 0.9. Both played `workday` without its large teams, once, with no violation.
+*Together* is the main thread with the sockets' and the log's. Standard errors are 0.4 to 1.0.
+
+| Step | Main thread, % | Together, % | Verdict |
+|---|---|---|---|
+| 1. [TLS records framed by the node](#tls-records), and connections found by number | | About −4.7 of a node, by the profiles | Kept |
+| 2. A board's cursors side by side, with their patches inline | | −0.5, likewise | Kept |
+| 3. Heavy groups counted 512 at a time, proofs shortened without decoding, and one deadline a turn | | −0.3, −0.1 and −0.6, likewise | Kept |
+| 4. At most one turn between two beats | −5.0 | −0.9 | Kept |
+| 5. Turns only at beats | −28.3 | −9.4 | Kept from 55% of the time in turns, down to 30% |
+| 6. A further helper, or one for reads, from 96 calls and not 32 | +1.1 | −0.3 | Kept, since step 5 makes 32 usual. It shows nothing. |
+| 7. The program's code in huge pages | −5.8, and +0.3 | −3.6, and −1.1 | Kept. See [below](#huge-pages) for the two figures. |
+| All data in huge pages | −7.2 | −5.4 | Left to the operator: a node had 790 MB in place of about 500. |
+| Only the data that is three quarters resident anyway | −1.9 | −0.9 | [Removed](the-lane/full-memory.patch) |
+| A helper for any four writes | −14.5 | +4.1 | Step 5 hands the writes over for less. |
+| A helper for any four reads | −2.9 | +5.6 | No |
+
+### Turns
+
+**A turn costs about 170 µs before it has done anything, and waking a helper about 50.** After a sleep the code is cold: the few comparisons that find the next deadline took 11 µs a turn. A turn also sends most peers a packet.
+A sync's end used to start a turn of its own, so a beat had three. Waits are from two phases of 5 s with all nodes alike, in ms, as the median and p99. A stall of the machine spoiled a third, and one p99.
+
+| Turns in a beat | Seen | Saved | Time in turns, % |
+|---|---|---|---|
+| Up to three | 4.8, 42 | 23, 65 | 46 |
+| Two | 5.8, 45 | 25, 66 | 40 |
+| One | 9.0, 48 | 35, 80 | 33 |
+
+So one turn is a real trade, and only a node that is short of time makes it. The ladder is not told of the wait that the node has chosen. `tuning.turn_us = 5000` makes that trade for good.
+
+### TLS records
+
+rustls keeps two expanded keys behind pointers, and allocates for each record. Now it only shakes hands and derives keys, through its interface for kernel TLS. A connection keeps the raw keys, and **expands one for each read or write**. That is less work than fetching it, and saves 2 KiB.
+An [earlier record layer](what-an-edit-costs.md#steps-that-stayed) kept expanded keys, gained nothing, and broke on a key update before the upgrade. This one takes over right after the handshake's last record, so all data has one path.
+Its tests run against rustls's client with both ciphers, and forge records with padding, key updates in pieces and each broken rule. It has no fuzz target yet.
+
+### Huge pages
+
+A miss of the cache costs 387 ns on small pages and 205 on huge ones in our virtual machines, by [`misses.c`](the-lane/misses.c). Code is linked at 2 MiB and the kernel asked to join its file's pages, so they stay shared and `perf` keeps its names.
+The first figure swapped an anonymous copy in and out. The second is the form that was kept, which can only be turned on. All five nodes share the file, so the first node's change may have helped the rest and hidden the gain.
+
+## Wrong guesses
+
+- **That hot data lies in the full parts of the heap.** A third of it is full, and gave a sixth of the gain. The allocator keeps splitting those pages, and joining them each second took 2.3% of a node in a thread that the trial did not count.
+- **That the sync's turn was worth 6%.** The first trial said so, but there it was half of the time the only turn between beats.
+- **That helpers should read.** A read is short, and its result costs the main thread another turn.
+
+## What stands in the way
+
+- **The kernel's sockets are 28% of a node,** for 5.9 writes and 2.4 reads an edit. A write takes about 15 µs, and three fifths of it is the receiver's side of the loopback. [None can go](cheaper-edits.md#what-stands-in-the-way) without a longer wait. `io_uring` gained nothing in the prototype, and was not tried again.
+- **Turns.** The next 9% costs 13 ms of saving.
+- **Memory.** The next 5% costs half as much again, while the heap has so much free room. With a tight heap, huge pages would be nearly free.
+- **The rest of the devices' side is 8%,** in parts of under 0.5: a session's boxed parts, a pong's encoding, the pool, and a look at TCP's losses with every eighth write.
+- Bytes to devices stay at 2,100 an edit, and a device's memory is nearly what it was.
+
+## The first round
+
 **The core now makes 12 allocations for a record of a working day in place of 48, and takes about 14% less time. That is a few percent of a node's time, so the target of 190 µs an edit, against 349, is far off.**
 The [plan](#what-remains) at the end was taken up in [cheaper edits](cheaper-edits.md), which has runs on a quiet machine.
 
-## The problem
+### The problem
 
 An edit's system calls and cryptography need 106 to 142 µs. In 0.7.0's profile our own code took about as much again, and no function of it had over 1.5%.
 Times on a shared machine drift by a quarter, which hides every single step. So we first needed counts.
 
-## The benchmark
+### The benchmark
 
 `cargo bench -p tessellate-relay` runs five cores on the real storage engine, with a disk in memory and no sockets. Each has a node's share of the peak: 1,750 records, 3,500 cursors and 1,000 pings a second.
 There are 1,500 boards of 3 to 34 viewers, a few far busier than the rest, and a fifth of them span relays. A turn comes each millisecond. It fails unless every record is proved saved and copied four times.
@@ -26,7 +112,7 @@ It also prints a digest of every byte that the cores send, with its time. A step
 
 Each row includes its turns. The times are the thread's, from four pairs of runs without LTO. The two of a pair ran side by side on a very busy machine. *Now* includes the slower ticks.
 
-## What each step gains
+### What each step gains
 
 | Step | Allocations: record at its origin | Copy | Cursor | Day |
 |---|---|---|---|---|
@@ -44,7 +130,7 @@ A batch's entries were packed anew in each of those passes, so a forward was pac
 Steps 2 to 6 send the same bytes at the same times. The benchmark's digests were equal after each, and seeds 0 to 39 of the simulator had the same traces before step 2 and after step 6.
 One change is outside the core. The kernel reports room with nearly every read, and that was an order of its own. It counted towards waking a helper thread, which so came at 16 reads and not at 32.
 
-## Turns of 2 ms, slower ticks and prefetching
+### Turns of 2 ms, slower ticks and prefetching
 
 A tick now waits up to 170 ms in place of 90, on a board with 12 viewers or more at the relay. A script holds a cursor's age there to 200 ms above its links. Cursors keep their signatures.
 In the benchmark a cursor then costs 1.49 writes in place of 1.64, and a record of a day 9.72 in place of 10.03. Ticks of 360 ms from 32 viewers had been tried earlier, and break that limit.
@@ -63,7 +149,7 @@ Earlier trials at 5,000 edits a second gave turns of 2 ms 5 to 8%, for 2 to 4 ms
 **We had overlooked that the scheduler grants work by the turn,** so fewer turns serve a queue more slowly. In an eighth of the peak at 271c0805, nodes called themselves slow 253 times, and in 120 of those only requests had waited.
 That run had several other new rules, and does not show what the longer turns added. A turn that leaves work waiting is now followed after 1 ms, as in 0.7.0. We have not measured that.
 
-## Options for the buffers
+### Options for the buffers
 
 | Option | Verdict |
 |---|---|
@@ -73,7 +159,7 @@ That run had several other new rules, and does not show what the longer turns ad
 | **One buffer for small outgoing messages** | Chosen. Live runs had it already, and the others are held for a second at most. |
 | A new cached verdict on access | Not needed. A group's state already lists its members' rights, and an epoch clears that list. |
 
-## The owner's state
+### The owner's state
 
 `Logs` has the loaded topics, with private fields. Its `append` returns an `Appended`, from which usage, the readers of each kind of topic and delivery work.
 `Owner::append` keeps the two orders: fences settle before it, and an epoch that the records lead to is acted on before they are delivered.
@@ -81,13 +167,13 @@ That run had several other new rules, and does not show what the longer turns ad
 **`Node` does not have the `Context` yet.** Loading a topic can ask the acceptor, so nearly all of the 450 methods of `Owner` and `Shared` reach it, and each would gain a parameter.
 That gains no time, and would have broken three open branches and many planted patches. Do it when no other branch touches `relay`. `TopicState`'s fields are still open to every part.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That allocations stood for most of the work.** Three quarters of them went, and only 7% of the instructions. A copy costs what it did.
 - **That decoding and lookups were large.** What is left is flat, as the next table shows.
 - **That a trial within one run needs no quiet machine.** Even the switch for prefetching seemed to save 7% of the bytes, which it cannot. Phases of 2 s are too uneven.
 
-## What remains
+### What remains
 
 Instructions for a record of a day, with what each calls. Hashing is left out, since Valgrind lacks the processor's instructions for it.
 

@@ -45,8 +45,8 @@ pub const BACKLOG_TURN: Duration = Duration::from_millis(1);
 pub const PACE_REVIEWED_EVERY: Duration = Duration::from_millis(250);
 /// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
-/// A node that is at work moves its code, and the parts of its memory that have stayed full, to huge pages.
-pub const GATHER_PAGES_EVERY: Duration = Duration::from_secs(4);
+/// Of processor time: a node moves its code to huge pages, or again, since the kernel may have dropped some.
+pub const MOVE_CODE_AFTER: Duration = Duration::from_secs(10);
 /// An idle node writes to its disk, to see that it still syncs. One without any trunk calls another node.
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// A trunk's short names may start afresh, if there is no room for more. Frames with the ones before have arrived by then.

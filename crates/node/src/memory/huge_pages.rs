@@ -1,76 +1,43 @@
 //! Huge pages, which halve what a miss of the processor's cache costs in a virtual machine.
 //!
-//! Each keeps 2 MiB resident for any part in use, so the allocator turns them off for the process. A node that is at work
-//! gets them where they add next to nothing: for its code, and for memory that is nearly all resident anyway. One that
-//! stores records in bulk gets them everywhere.
+//! Each keeps 2 MiB resident for any part in use, so the allocator turns them off for the process. A node gets them for
+//! its code once it has work, and for its data only while it stores records in bulk. See `journal/the-lane.md`.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller mappings are stacks and the like, and not the allocator's.
 const LEAST_MAPPING_BYTES: usize = 256 << 20;
-/// Of a huge page's room.
-const FULL_FROM_PERCENT: usize = 75;
-/// A huge page is split when part of it is given back. Asking for one interrupts other processors, so that is rare.
-const ROUNDS_UNTIL_AGAIN: u32 = 8;
+const OPERATORS_CHOICE: &str = "MIMALLOC_ALLOW_THP";
 
-#[derive(Default)]
-pub struct Gatherer {
-    /// Where memory is full, and for how many rounds it has been. What is soon given back is not worth a copy.
-    full: BTreeMap<usize, u32>,
-    rounds: u32,
-}
-
-/// For all memory, or none that is new.
-pub fn set(is_wanted: bool) -> io::Result<()> {
-    check_allowed()?;
+/// An operator who has allowed them for good, or forbidden them, is left alone.
+pub fn set_for_data(is_wanted: bool) -> io::Result<()> {
+    if std::env::var_os(OPERATORS_CHOICE).is_some() {
+        return Ok(());
+    }
     system::allow(is_wanted)?;
     // Giving back less would split a huge page. Zero is the allocator's default.
     let least_kib = if is_wanted { HUGE_PAGE_BYTES >> 10 } else { 0 };
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, least_kib as _);
     if is_wanted {
-        for heap in std::fs::read_to_string("/proc/self/maps")?.lines().filter_map(heap_mapping) {
-            system::prefer(&heap);
-            system::collapse(&heap);
-        }
+        std::fs::read_to_string("/proc/self/maps")?
+            .lines()
+            .filter_map(heap_mapping)
+            .for_each(system::collapse);
     }
     Ok(())
 }
 
-impl Gatherer {
-    pub fn gather(&mut self) -> io::Result<()> {
-        check_allowed()?;
-        let maps = std::fs::read_to_string("/proc/self/maps")?;
-        let full = maps.lines().filter_map(heap_mapping).flat_map(|heap| full_pages(&heap));
-        self.full = full.map(|start| (start, self.full.get(&start).map_or(0, |rounds| rounds + 1))).collect();
-        self.rounds += 1;
-        let is_due = |rounds: u32| rounds % ROUNDS_UNTIL_AGAIN == 1;
-        let lasting = self.full.iter().filter(|(_, rounds)| is_due(**rounds));
-        let lasting = lasting.map(|(start, _)| *start..start + HUGE_PAGE_BYTES);
-        let code = maps.lines().filter_map(addresses).find(|it| it.contains(&(set as *const ()).addr()));
-        let code = code.filter(|_| is_due(self.rounds));
-        let was_allowed = system::allow(true)?;
-        code.iter().for_each(system::prefer);
-        code.into_iter().chain(lasting).for_each(|range| system::collapse(&range));
-        system::allow(was_allowed).map(drop)
+/// The pages are still the file's, which processes share. The program must be linked as `tessellate`'s `build.rs` says.
+pub fn use_for_code() -> io::Result<()> {
+    if std::env::var_os(OPERATORS_CHOICE).is_some_and(|choice| choice == "0") {
+        return Ok(());
     }
-}
-
-/// An operator who has allowed them for good, or forbidden them, is left alone.
-fn check_allowed() -> io::Result<()> {
-    let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")?;
-    let is_settled = std::env::var_os("MIMALLOC_ALLOW_THP").is_some() || setting.contains("[never]");
-    if is_settled { Err(io::ErrorKind::Unsupported.into()) } else { Ok(()) }
-}
-
-/// The starts of the huge pages that would add little to what is resident.
-fn full_pages(heap: &Range<usize>) -> Vec<usize> {
-    let starts = heap.start.next_multiple_of(HUGE_PAGE_BYTES)..=heap.end - HUGE_PAGE_BYTES;
-    let is_full =
-        |start: &usize| system::resident_percent(&(*start..start + HUGE_PAGE_BYTES)) >= FULL_FROM_PERCENT;
-    starts.step_by(HUGE_PAGE_BYTES).filter(is_full).collect()
+    let (maps, here) = (std::fs::read_to_string("/proc/self/maps")?, (use_for_code as *const ()).addr());
+    let were_allowed = system::allow(true)?;
+    maps.lines().filter_map(addresses).filter(|code| code.contains(&here)).for_each(system::collapse);
+    system::allow(were_allowed).map(drop)
 }
 
 /// Of a line of `/proc/self/maps`.
@@ -99,27 +66,20 @@ mod system {
 
     /// Returns whether they were.
     pub fn allow(are_allowed: bool) -> io::Result<bool> {
+        if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")?.contains("[never]") {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let were_allowed = !rustix::thread::transparent_huge_pages_are_disabled()?;
         rustix::thread::disable_transparent_huge_pages(!are_allowed)?;
         Ok(were_allowed)
     }
 
-    pub fn prefer(range: &Range<usize>) {
-        // SAFETY: the advice changes neither what memory holds nor whether it is mapped, whatever the range.
-        unsafe { libc::madvise(without_provenance_mut(range.start), range.len(), libc::MADV_HUGEPAGE) };
-    }
-
-    /// It fails for every part that is not in use, and for code on a file system that has only small pages.
-    pub fn collapse(range: &Range<usize>) {
-        // SAFETY: as above.
-        unsafe { libc::madvise(without_provenance_mut(range.start), range.len(), MADV_COLLAPSE) };
-    }
-
-    pub fn resident_percent(range: &Range<usize>) -> usize {
-        let mut pages = vec![0u8; range.len().div_ceil(rustix::param::page_size())];
-        // SAFETY: the kernel writes at most one byte for each page of the range, and touches none of them.
-        unsafe { libc::mincore(without_provenance_mut(range.start), range.len(), pages.as_mut_ptr()) };
-        100 * pages.iter().filter(|page| **page & 1 == 1).count() / pages.len()
+    /// It does nothing for parts that are not in use, or for code on a file system that has only small pages.
+    pub fn collapse(range: Range<usize>) {
+        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
+            // SAFETY: neither advice changes what memory holds or whether it is mapped, whatever the range.
+            unsafe { libc::madvise(without_provenance_mut(range.start), range.len(), advice) };
+        }
     }
 }
 
@@ -131,13 +91,7 @@ mod system {
         Err(std::io::ErrorKind::Unsupported.into())
     }
 
-    pub fn prefer(_: &Range<usize>) {}
-
-    pub fn collapse(_: &Range<usize>) {}
-
-    pub fn resident_percent(_: &Range<usize>) -> usize {
-        0
-    }
+    pub fn collapse(_: Range<usize>) {}
 }
 
 #[cfg(test)]
@@ -157,16 +111,5 @@ mod tests {
         .map(heap_mapping);
         assert_eq!(found[..2], [const { Some(0x200_0000_0000..0x200_4000_0000) }; 2]);
         assert_eq!(found[2..], [const { None }; 4]);
-    }
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn memory_that_was_never_touched_is_not_full() {
-        let mut memory = vec![0u8; 64 * HUGE_PAGE_BYTES];
-        let first = memory.as_ptr().addr().next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES;
-        let offset = first - memory.as_ptr().addr();
-        std::hint::black_box(&mut memory)[offset..offset + 2 * HUGE_PAGE_BYTES].fill(1);
-        std::hint::black_box(&memory);
-        assert_eq!(full_pages(&(first..first + 8 * HUGE_PAGE_BYTES)), [first, first + HUGE_PAGE_BYTES]);
     }
 }
