@@ -1,6 +1,7 @@
 # The lane: what a node does for one edit, cursor or copy
 
-**The sockets, the turns and huge pages were changed, and the lane as planned was not built. The required 230 µs an edit is missed.**
+**An edit takes 11% less processor time, and main threads spend 39% of their time in turns in place of 57%. About half of that is bought with 5 ms more until an edit is seen, and 11 until it is saved.**
+It comes from the sockets, the turns and huge pages. The lane as planned was not built, and the required 230 µs an edit is missed.
 
 ## The problem
 
@@ -25,6 +26,23 @@ The plan was one entry for each busy board, with a stamped verdict on access. So
 *After* has no large teams, and its nodes took turns only at beats. Its whole is smaller, so a cost that stayed has a larger share.
 
 **All that such an entry could touch is 9% of a node, and the verdict 0.1%.** We did not build it, and that rests on this profile and on no trial. The time went to what the table shows to be larger.
+
+## The whole
+
+On a quiet machine with 32 cores, eb60e96a ran in turn with 2a2d034d, less the gathering of full memory. The load was `workday --time-scale 0.5` with two idle groups for a team in place of nine, and fresh seeds. No run was void or had a violation.
+Standbys are dialled in those 30 s, so both cost more and wait longer than in the whole day.
+
+| | Before | After |
+|---|---|---|
+| µs an edit | 370, 358, 356 | 336, 309, 317 |
+| The median main thread's time in turns, % | 58, 57, 57 | 41, 39, 39 |
+| Seen, ms at the median | 7.5, 7.1, 6.5 | 12, 10, 12 |
+| Seen at p99 | 126, 126, 103 | 132, 135, 137 |
+| Saved at the median | 26, 26, 26 | 37, 36, 37 |
+| Saved at p99 | 182, 141, 148 | 151, 164, 146 |
+| The nodes' memory, MiB | 2,606, 2,633, 2,637 | 2,481, 2,540, 2,511 |
+
+**The waits show that these nodes took turns only at beats,** although two turns would have filled only about half of their time. A quarter of a second over 55% begins that, and it lasts down to 30%. With `BUSY_UNTIL` near 0.45 such a day should have the shorter waits, and about half of the gain.
 
 ## What each step gains
 
