@@ -1,5 +1,5 @@
 //! Sizes and single-core times of membership operations: `cargo bench -p tessellate-group`.
-//! Arguments pick some of `sizes`, `repair`, `growth` and `company`.
+//! Arguments pick some of `sizes`, `repair`, `growth`, `company` and `following`.
 
 use std::time::Instant;
 
@@ -26,11 +26,12 @@ struct Group {
 
 fn main() {
     let wanted = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench"));
-    let parts: [(&str, fn()); 4] = [
+    let parts: [(&str, fn()); 5] = [
         ("sizes", measure_sizes),
         ("repair", measure_repair),
         ("growth", measure_growth),
         ("company", measure_company),
+        ("following", measure_following),
     ];
     for (name, measure) in parts {
         if wanted.is_empty() || wanted.iter().any(|wanted| wanted == name) {
@@ -82,6 +83,55 @@ fn measure_company() {
     group.measure(MAX_SEATS, "one removal", |group| group.removals(50..51));
     group.measure(MAX_SEATS, "one key update", |group| group.updates(2..3));
     group.measure_storage(MAX_SEATS);
+}
+
+/// Epochs one after another, in a group whose devices have all named their rules, as real ones do.
+/// `SEATS` picks one size. Under callgrind, `--toggle-collect='*as_member*'` or `'*as_relay*'` counts just that.
+fn measure_following() {
+    println!("| Members | Epoch | Relay ms | Member ms |");
+    let sizes = std::env::var("SEATS").map_or(vec![2000, MAX_SEATS], |seats| vec![seats.parse().unwrap()]);
+    for size in sizes {
+        let mut group = Group::found();
+        group.grow_to(size - REPEATS);
+        for authors in Vec::from_iter(0..group.devices.len()).chunks(1000) {
+            let intents = authors.iter().map(|who| group.ask(*who, Action::FollowRules(RULES_VERSION)));
+            let intents = Vec::from_iter(intents);
+            group.commit(&intents);
+        }
+        let mut follower = group.catch_up(1);
+        for name in ["add", "removal", "key update"] {
+            let (mut relay, mut member) = (f64::MAX, f64::MAX);
+            for turn in 0..REPEATS {
+                let intents = match name {
+                    "add" => group.adds(1),
+                    "removal" => group.removals(50 + turn..51 + turn),
+                    _ => {
+                        let action = group.founder.update_key(&mut group.rng).unwrap();
+                        vec![group.ask(0, action)]
+                    }
+                };
+                let value = group.founder.propose(&intents, 0, &mut group.rng).unwrap();
+                relay = relay.min(as_relay(&group.relay, &value));
+                member = member.min(as_member(&mut follower, &group.devices[1].1, &value.without_welcome()));
+                group.choose(value);
+            }
+            println!("| {size} | {name} | {relay:.2} | {member:.2} |");
+        }
+    }
+}
+
+#[inline(never)]
+fn as_relay(relay: &Observer, value: &EpochValue) -> f64 {
+    let start = Instant::now();
+    relay.validate(value).unwrap();
+    start.elapsed().as_secs_f64() * 1e3
+}
+
+#[inline(never)]
+fn as_member(member: &mut Member, keyring: &Keyring, value: &EpochValue) -> f64 {
+    let start = Instant::now();
+    member.process(keyring, value).unwrap();
+    start.elapsed().as_secs_f64() * 1e3
 }
 
 /// How a blank tree fills in as devices commit their own key updates.
