@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::ownership::Ownership;
@@ -14,8 +14,8 @@ use super::{Spare, Subject, Unseen};
 use crate::chapter::Bookmark;
 use crate::{LinkTerms, Renewals};
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Encoded", into = "Encoded")]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Decoded")]
 pub(crate) struct Standing {
     pub is_deleted: bool,
     /// `None` until the group's first epoch under version 3.
@@ -86,19 +86,23 @@ pub(crate) struct Extension {
     pub revoked_in: BTreeMap<UserId, u64>,
 }
 
+/// The parts are borrowed for writing, and owned for reading.
 #[derive(Serialize, Deserialize)]
-enum Encoded {
+enum Encoded<E, F4, F5, F6> {
     Live,
     Deleted,
-    Extended { is_deleted: bool, extension: Extension },
-    Fourth { is_deleted: bool, extension: Extension, fourth: Box<Fourth> },
-    Fifth { is_deleted: bool, extension: Extension, fourth: Box<Fourth>, fifth: Box<Fifth> },
-    Sixth(bool, Extension, Box<Fourth>, Box<Fifth>, Box<Sixth>),
+    Extended { is_deleted: bool, extension: E },
+    Fourth { is_deleted: bool, extension: E, fourth: F4 },
+    Fifth { is_deleted: bool, extension: E, fourth: F4, fifth: F5 },
+    Sixth(bool, E, F4, F5, F6),
 }
 
-impl From<Standing> for Encoded {
-    fn from(Standing { is_deleted, extension, fourth, fifth, sixth }: Standing) -> Encoded {
-        match (extension, fourth, fifth, sixth) {
+type Decoded = Encoded<Extension, Box<Fourth>, Box<Fifth>, Box<Sixth>>;
+
+impl Serialize for Standing {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Standing { is_deleted, ref extension, ref fourth, ref fifth, ref sixth } = *self;
+        let encoded = match (extension, fourth, fifth, sixth) {
             (Some(extension), Some(fourth), Some(fifth), Some(sixth)) => {
                 Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth)
             }
@@ -109,12 +113,13 @@ impl From<Standing> for Encoded {
             (Some(extension), None, ..) => Encoded::Extended { is_deleted, extension },
             (None, ..) if is_deleted => Encoded::Deleted,
             (None, ..) => Encoded::Live,
-        }
+        };
+        encoded.serialize(serializer)
     }
 }
 
-impl From<Encoded> for Standing {
-    fn from(encoded: Encoded) -> Standing {
+impl From<Decoded> for Standing {
+    fn from(encoded: Decoded) -> Standing {
         let (is_deleted, extension, fourth, fifth, sixth) = match encoded {
             Encoded::Live => (false, None, None, None, None),
             Encoded::Deleted => (true, None, None, None, None),
