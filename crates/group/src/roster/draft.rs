@@ -86,7 +86,9 @@ impl<'a> Draft<'a> {
         rules: u16,
     ) -> Result<Draft<'a>, Error> {
         require(rules >= before.oldest_rules(), "the epoch goes back to older rules")?;
-        require(rules <= before.newest_rules_by(committer), "the epoch's rules would leave a device behind")?;
+        // Finding the newest looks up every device, and it is never older than the oldest.
+        let is_followed = rules == before.oldest_rules() || rules <= before.newest_rules_by(committer);
+        require(is_followed, "the epoch's rules would leave a device behind")?;
         let has_lapsed = before.kept_until().is_some_and(|until| unix_s > until);
         require(!before.is_deleted() && !has_lapsed, "the group is deleted")?;
         require(
