@@ -477,7 +477,7 @@ impl<'a> Draft<'a> {
         let changes: Vec<_> = changes.collect();
         for &AccessChange { device, user, after, .. } in &changes {
             if let Some(since) = old.seat(device).and_then(|seat| seat.writes_since) {
-                self.roster.past_writers.entry(device).or_default().push(WriteSpan {
+                self.roster.past_writers.get_or_insert(device, Vec::new()).push(WriteSpan {
                     user,
                     since,
                     lost_in: epoch,
@@ -494,7 +494,7 @@ impl<'a> Draft<'a> {
 impl Roster {
     fn forget_expired(&mut self) {
         let oldest_open = self.oldest_open_epoch();
-        self.decided = self.decided.split_off(&(oldest_open, IntentId([0; 16])));
+        self.decided.retain(|(named, _), _| *named >= oldest_open);
         let links = self.invites.keys().filter_map(|link| self.seats.get(link));
         let oldest_threat = links.map(|seat| seat.joined).fold(oldest_open, u64::min);
         self.removed_in.retain(|_, removed_in| *removed_in >= oldest_threat);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::ownership::Ownership;
+use super::sorted::SortedMap;
 use super::{Spare, Subject, Unseen};
 use crate::chapter::Bookmark;
 use crate::{LinkTerms, Renewals};
@@ -43,11 +44,11 @@ pub(crate) struct Fifth {
     /// The group's first epoch was under these rules or later ones.
     pub is_from_founding: bool,
     /// An epoch by which each member had joined, if its seats may not show that.
-    pub admitted_by: BTreeMap<UserId, u64>,
+    pub admitted_by: SortedMap<UserId, u64>,
     /// The users who have used each open link.
     pub link_users: BTreeMap<DeviceId, BTreeSet<UserId>>,
     /// Those whose remembered removal was their own wish, each with its date.
-    pub leavers: BTreeMap<UserId, u64>,
+    pub leavers: SortedMap<UserId, u64>,
 }
 
 /// What version 4 has added.
@@ -56,12 +57,12 @@ pub(crate) struct Fourth {
     /// The group's first epoch under these rules or later ones.
     pub since: u64,
     /// The newest rules that each device can follow, if it has named any.
-    pub follows: BTreeMap<DeviceId, u16>,
+    pub follows: SortedMap<DeviceId, u16>,
     /// The newest for which an admin would leave devices behind.
     pub accepted_rules: u16,
-    pub unseen: BTreeMap<DeviceId, Unseen>,
+    pub unseen: SortedMap<DeviceId, Unseen>,
     /// The same for devices that have lost their seats, each with the epoch of that.
-    pub formerly_unseen: BTreeMap<DeviceId, (u64, Unseen)>,
+    pub formerly_unseen: SortedMap<DeviceId, (u64, Unseen)>,
     /// Of the open links that have any. Their uses count down.
     pub link_terms: BTreeMap<DeviceId, LinkTerms>,
     /// The latest that any admin has named.
@@ -74,14 +75,14 @@ pub(crate) struct Extension {
     pub rules: u16,
     pub bookmark: Bookmark,
     /// The epoch of each subject's latest change, while an intent from before it could be decided.
-    pub changed_in: BTreeMap<Subject, u64>,
+    pub changed_in: SortedMap<Subject, u64>,
     /// The date up to which each user has spent its allowance of changes.
-    pub spent_until: BTreeMap<UserId, u64>,
+    pub spent_until: SortedMap<UserId, u64>,
     /// Each sealed with the content key of this epoch.
-    pub names: BTreeMap<UserId, (u64, Bytes)>,
+    pub names: SortedMap<UserId, (u64, Bytes)>,
     /// The standbys of devices whose user was removed, each with the epoch of that. They return from these, and so
     /// keep their key rotations.
-    pub former_standbys: BTreeMap<DeviceId, (u64, Spare)>,
+    pub former_standbys: SortedMap<DeviceId, (u64, Spare)>,
     /// The epoch in which each user's list of revoked devices last changed, until a chapter holds the list.
     pub revoked_in: BTreeMap<UserId, u64>,
 }

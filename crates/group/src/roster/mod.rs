@@ -63,11 +63,11 @@ pub struct Roster {
     seats: SortedMap<DeviceId, Seat>,
     invites: BTreeMap<DeviceId, Invite>,
     /// The epoch of each user's latest removal, while an older intent or link could still undo it.
-    removed_in: BTreeMap<UserId, u64>,
-    revoked: BTreeMap<UserId, Revoked>,
-    past_writers: BTreeMap<DeviceId, Vec<WriteSpan>>,
+    removed_in: SortedMap<UserId, u64>,
+    revoked: SortedMap<UserId, Revoked>,
+    past_writers: SortedMap<DeviceId, Vec<WriteSpan>>,
     /// Keyed by the epoch that the intent names, so that it is remembered until it expires.
-    decided: BTreeMap<(u64, IntentId), Outcome>,
+    decided: SortedMap<(u64, IntentId), Outcome>,
     pub(crate) title: Option<(u64, Bytes)>,
     pub(crate) history: HistoryDigest,
 }
@@ -387,10 +387,10 @@ impl Roster {
             users: SortedMap::new(),
             seats: SortedMap::new(),
             invites: BTreeMap::new(),
-            removed_in: BTreeMap::new(),
-            revoked: BTreeMap::new(),
-            past_writers: BTreeMap::new(),
-            decided: BTreeMap::new(),
+            removed_in: SortedMap::new(),
+            revoked: SortedMap::new(),
+            past_writers: SortedMap::new(),
+            decided: SortedMap::new(),
             title: None,
             history: HistoryDigest::EMPTY,
         }

@@ -53,9 +53,9 @@ impl Roster {
         let writers = self.past_writers.iter().map(|(device, spans)| {
             (*device, Vec::from_iter(spans.iter().filter(|span| epochs.contains(&span.lost_in)).copied()))
         });
-        let standbys = self.extension().into_iter().flat_map(|extension| &extension.former_standbys);
+        let standbys = self.extension().into_iter().flat_map(|extension| extension.former_standbys.iter());
         let standbys = standbys.filter(|(_, (removed_in, _))| epochs.contains(removed_in));
-        let unseen = self.fourth().into_iter().flat_map(|fourth| &fourth.formerly_unseen);
+        let unseen = self.fourth().into_iter().flat_map(|fourth| fourth.formerly_unseen.iter());
         let unseen = unseen.filter(|(_, (lost_in, _))| epochs.contains(lost_in));
         Past {
             unseen: unseen.map(|(device, unseen)| (*device, unseen.clone())).collect(),
@@ -84,11 +84,11 @@ impl Roster {
 
     fn set_past(&mut self, Past { revoked, writers, standbys, unseen }: Past) {
         if let Some(fourth) = &mut self.standing.fourth {
-            fourth.formerly_unseen = unseen;
+            fourth.formerly_unseen = unseen.into();
         }
-        (self.revoked, self.past_writers) = (revoked, writers);
+        (self.revoked, self.past_writers) = (revoked.into(), writers.into());
         if let Some(extension) = &mut self.standing.extension {
-            extension.former_standbys = standbys;
+            extension.former_standbys = standbys.into();
         }
     }
 }
@@ -99,6 +99,6 @@ impl Draft<'_> {
         if let Some(extension) = &mut self.roster.standing.extension {
             extension.revoked_in.insert(user, self.before.epochs);
         }
-        self.roster.revoked.entry(user).or_default()
+        self.roster.revoked.get_or_insert(user, Revoked::default())
     }
 }

@@ -177,11 +177,8 @@ impl Draft<'_> {
             let unix_s = self.unix_s;
             if let Some(fifth) = self.fifth() {
                 fifth.admitted_by.remove(&user);
-                _ = if removal.is_leaving {
-                    fifth.leavers.insert(user, unix_s)
-                } else {
-                    fifth.leavers.remove(&user)
-                };
+                fifth.leavers.remove(&user);
+                fifth.leavers.extend(removal.is_leaving.then_some((user, unix_s)));
             }
         }
         if let Some((user, revoked)) = removal.revoked {

@@ -70,7 +70,7 @@ impl Draft<'_> {
         if self.roster.role(user).is_some()
             && let Some(fifth) = self.fifth()
         {
-            let admitted = fifth.admitted_by.entry(user).or_insert(epoch);
+            let admitted = fifth.admitted_by.get_or_insert(user, epoch);
             *admitted = epoch.min(*admitted);
         }
     }
