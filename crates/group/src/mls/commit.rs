@@ -1,5 +1,8 @@
 //! The checks on a commit that mls-rs leaves out.
 
+use std::cell::Cell;
+
+use bytes::Bytes;
 use mls_rs::group::proposal::Proposal;
 use mls_rs::group::{ContentType, LeafNode, Sender};
 use mls_rs::mls_rs_codec::{self, Error as CodecError, MlsDecode, byte_vec};
@@ -14,7 +17,10 @@ use crate::Error;
 use crate::error::require;
 
 pub struct ParsedCommit {
-    pub message: MlsMessage,
+    encoded: Bytes,
+    /// mls-rs consumes it. A copy takes two allocations for each recipient, and is seldom needed.
+    decoded: Cell<Option<MlsMessage>>,
+    nonce: Vec<u8>,
     pub(super) confirmation_tag: Vec<u8>,
     /// Whether its tags have their length. Relays cannot check them, and find them by counting from the end.
     pub has_whole_tags: bool,
@@ -34,7 +40,7 @@ impl Leaves<'_> {
     /// Decodes a commit that `device` should have made in this tree.
     pub fn parse_commit(
         &self,
-        commit: &[u8],
+        commit: &Bytes,
         user: UserId,
         device: DeviceId,
         changes: &TreeChanges,
@@ -43,6 +49,7 @@ impl Leaves<'_> {
         let MlsMessageDescription::PublicProtocolMessage {
             content_type: ContentType::Commit,
             sender: Sender::Member(index),
+            authenticated_data,
             ..
         } = message.description()
         else {
@@ -63,7 +70,15 @@ impl Leaves<'_> {
             require(is_whole, "the commit's path does not fit the tree")?;
         }
         let has_whole_tags = [confirmation_tag.len(), membership_tag.len()] == [TAG_BYTES; 2];
-        Ok(ParsedCommit { message, confirmation_tag, has_whole_tags, may_be_masked: false, path: nodes })
+        Ok(ParsedCommit {
+            encoded: commit.clone(),
+            nonce: authenticated_data.to_vec(),
+            decoded: Cell::new(Some(message)),
+            confirmation_tag,
+            has_whole_tags,
+            may_be_masked: false,
+            path: nodes,
+        })
     }
 
     /// A path has a node at each level where the other subtree has a leaf, once the changes are made.
@@ -92,10 +107,11 @@ impl Leaves<'_> {
 impl ParsedCommit {
     /// What the committer published for its copies to derive the commit's secrets from.
     pub fn nonce(&self) -> &[u8] {
-        match self.message.description() {
-            MlsMessageDescription::PublicProtocolMessage { authenticated_data, .. } => authenticated_data,
-            _ => &[],
-        }
+        &self.nonce
+    }
+
+    pub(super) fn message(&self) -> Result<MlsMessage, Error> {
+        Ok(self.decoded.take().map_or_else(|| MlsMessage::from_bytes(&self.encoded), Ok)?)
     }
 
     pub(super) fn ciphertexts(&self) -> impl Iterator<Item = HpkeCiphertext> {

@@ -158,7 +158,7 @@ impl Keyed {
         let build = || self.commit(changes, commit.nonce(), seed);
         let made = repeating(commit.ciphertexts().collect(), build).ok()?;
         // The last tag is no part of the transcript.
-        let chosen = commit.message.to_bytes().ok()?;
+        let chosen = commit.message().ok()?.to_bytes().ok()?;
         made.message.starts_with(&chosen[..chosen.len() - TAG_BYTES]).then_some(made.next)
     }
 
@@ -177,7 +177,8 @@ impl Keyed {
         if let Some(seed) = own_update {
             self.propose_update(seed)?;
         }
-        let process = || self.group.process_incoming_message_with_time(commit.message.clone(), no_time());
+        let message = commit.message()?;
+        let process = || self.group.process_incoming_message_with_time(message, no_time());
         with_changes(changes, || unmasking(commit.shared_ephemeral_key(), || without_checks(process)))?;
         Ok(())
     }

@@ -66,8 +66,8 @@ impl Public {
     }
 
     pub fn after(&self, commit: &ParsedCommit, changes: &TreeChanges) -> Result<Public, Error> {
-        let mut next = self.0.clone();
-        with_changes(changes, || next.process_incoming_message_with_time(commit.message.clone(), no_time()))?;
+        let (mut next, message) = (self.0.clone(), commit.message()?);
+        with_changes(changes, || next.process_incoming_message_with_time(message, no_time()))?;
         Ok(Public(next))
     }
 
