@@ -99,12 +99,15 @@ fn measure_following() {
             group.commit(&intents);
         }
         let mut follower = group.catch_up(1);
-        for name in ["add", "removal", "key update"] {
+        for name in ["add", "removal", "key update", "burst of 300"] {
             let (mut relay, mut member) = (f64::MAX, f64::MAX);
             for turn in 0..REPEATS {
                 let intents = match name {
                     "add" => group.adds(1),
                     "removal" => group.removals(50 + turn..51 + turn),
+                    "burst of 300" => {
+                        [group.removals(100 + 150 * turn..250 + 150 * turn), group.adds(150)].concat()
+                    }
                     _ => {
                         let action = group.founder.update_key(&mut group.rng).unwrap();
                         vec![group.ask(0, action)]
