@@ -60,8 +60,7 @@ impl Outlook {
     pub fn pong(&self, cx: &Context, has_refugees: bool) -> ToDevice {
         // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay, and return.
         let health = Health { wait_ms: if has_refugees { 0 } else { cx.health.wait_ms }, ..cx.health };
-        let round_trip_ms =
-            |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
+        let round_trip_ms = |relay| cx.peers.distance(relay).map_or(0, |time| time.as_millis() as u16);
         let is_busy = |relay: &RelayId| match *relay == cx.id.relay {
             true => !health.is_ready(),
             false => cx.peers.is_partly_busy(*relay),

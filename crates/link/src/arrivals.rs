@@ -52,10 +52,8 @@ impl Link {
             return false;
         };
         let (earlier, was_busy) = (connection.word, connection.says_it_is_busy() && !connection.is_congested);
-        connection.handle_pong(pong, now);
-        if is_network_new {
-            connection.least_round_trip = connection.round_trip;
-        }
+        connection.handle_pong(pong, is_network_new, now);
+        let is_sure = connection.has_enough_pongs() && !connection.says_it_is_busy();
         let Connection { node, round_trip, least_round_trip: least, .. } = *connection;
         let relay = node.relay;
         self.note_reach(id, now, rng);
@@ -64,7 +62,7 @@ impl Link {
             self.outlasted = 0;
         }
         let order = self.relays.nearest_first();
-        self.relays.measure(relay, least);
+        self.relays.measure(relay, least, is_sure);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
         let is_in_use = self.was_in_use(now);
@@ -76,6 +74,7 @@ impl Link {
                 true => session.busy_until,
                 false => now,
             };
+            session.wants_ping |= !self.relays.is_timed(relay) && !session.connection.has_enough_pongs();
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
             if self.relays.latency(relay).is_some_and(|least| round_trip <= least + SLACK) {

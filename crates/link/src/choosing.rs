@@ -69,9 +69,15 @@ impl Link {
 
     /// Closes the candidates that are no gain, and dials those that may be.
     pub fn dial(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        let timing =
+            Vec::from_iter(self.candidates.iter().filter(|it| self.is_timing(it, now)).map(|it| it.id));
+        for candidate in self.candidates.iter_mut().filter(|one| timing.contains(&one.id)) {
+            candidate.ping_unless_awaited(now);
+        }
         let standby_relay = self.standby_relay(now);
         let is_standby = |one: &Connection| {
             standby_relay == Some(one.node.relay)
+                && !timing.contains(&one.id)
                 && !one.says_it_is_busy()
                 && one.word.is_some()
                 && one.reach() == Condition::Ready
@@ -85,7 +91,7 @@ impl Link {
         let mut spent = Vec::new();
         // While the session is overdue, any candidate may yet say that it misses that relay too.
         let is_undecided = self.is_overdue(now) || self.save_awaited_until(now).is_some();
-        for candidate in self.candidates.iter().filter(|_| !is_undecided) {
+        for candidate in self.candidates.iter().filter(|one| !is_undecided && !timing.contains(&one.id)) {
             let node = candidate.node;
             if let Some(shown) = self.shown_by(candidate, now).filter(|_| candidate.word.is_some()) {
                 if candidate.says_it_is_busy() || candidate.reach() > Condition::Ready {
@@ -142,6 +148,15 @@ impl Link {
         }
         self.tend_consulting(federation, now, rng);
         self.is_cut_off |= self.cut_off_at().is_some_and(|at| at <= now);
+    }
+
+    /// Whether only its round trips so far keep the candidate from being a gain, and they are too few to rule it out.
+    fn is_timing(&self, candidate: &Connection, now: Time) -> bool {
+        candidate.word.is_some()
+            && !candidate.has_enough_pongs()
+            && !self.is_in_trouble(now)
+            && self.shown_by(candidate, now).is_some_and(|shown| shown.condition == Condition::Ready)
+            && self.may_replace_session(candidate.node.relay, now)
     }
 
     /// When every other relay will have failed a dial, or left one without any answer, if the own one has no majority.
@@ -210,7 +225,7 @@ impl Link {
         let condition = if is_shunned { condition.max(Condition::Avoided) } else { condition };
         let standing = self.relays.standing(own.relay, condition, now);
         // A round trip that has not been timed is no reason to look for a nearer relay.
-        let is_timed = session.connection.word.is_some();
+        let is_timed = session.connection.word.is_some() && self.relays.is_timed(own.relay);
         Some(Standing { latency: if is_timed { standing.latency } else { Duration::ZERO }, ..standing })
     }
 
@@ -226,7 +241,9 @@ impl Link {
             Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
             Some(_) => Condition::Ready,
         };
-        Some(self.relays.as_candidate(candidate.node.relay, condition.max(candidate.reach()), now))
+        let shown = self.relays.as_candidate(candidate.node.relay, condition.max(candidate.reach()), now);
+        let is_stale = candidate.word.is_some() && self.relays.is_stale(candidate.node.relay);
+        Some(Standing { latency: if is_stale { candidate.least_round_trip } else { shown.latency }, ..shown })
     }
 
     fn may_be_gain(&self, relay: RelayId, condition: Condition, now: Time) -> bool {
@@ -388,13 +405,13 @@ impl Link {
     fn review(&mut self, now: Time, rng: &mut Rng) {
         let Some(own) = self.in_use().filter(|_| self.review_at <= now) else { return };
         let (relay, word) = (own.node.relay, own.word);
-        self.reviews = (self.reviews + 1).min(3);
-        self.review_at = now + jittered(FIRST_REVIEW * 4_u32.pow(self.reviews), rng);
+        self.reviews = (self.reviews + 1).min(6);
+        self.review_at = now + jittered(FIRST_REVIEW * 2_u32.pow(self.reviews), rng);
         self.gateways.try_again();
         self.review_standby(now);
         self.relays.doubt_everything();
         word.iter().for_each(|word| self.relays.bound_latencies(relay, word));
-        // The device may have changed network unawares. The next pong says how near this relay is now.
+        // The device may have changed network unawares. The next pongs say how near this relay is now.
         if self
             .in_use()
             .zip(self.relays.latency(relay))
@@ -479,6 +496,8 @@ impl Link {
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
             session.settles_at = now + SETTLE_IN;
         }
+        // Otherwise it could not be left for a nearer one.
+        session.wants_ping = session.connection.word.is_some() && !self.relays.is_timed(relay);
         (self.session, self.is_awaited) = (Some(session), false);
         self.close_candidates(|_| true);
         self.drop_standby();

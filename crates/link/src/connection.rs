@@ -15,6 +15,8 @@ use crate::{ConnectionId, Output};
 
 /// A frame is cut here. The relay answers only whole ones, and on a slow link a large one would pass for silence.
 const FRAME_BYTES: usize = 1024;
+/// The least of so many round trips is taken for the distance. The first includes admission, and any may meet a queue.
+const ENOUGH_PONGS: u8 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
@@ -47,6 +49,8 @@ pub(super) struct Connection {
     pub answered_ping: Time,
     pub round_trip: Duration,
     pub least_round_trip: Duration,
+    /// Of how many that is the least.
+    pongs: u8,
     frame: Vec<u8>,
 }
 
@@ -68,6 +72,7 @@ impl Connection {
             answered_ping: Time::default(),
             round_trip: Duration::ZERO,
             least_round_trip: Duration::ZERO,
+            pongs: 0,
             frame: Vec::new(),
         }
     }
@@ -114,14 +119,19 @@ impl Connection {
         }
     }
 
-    pub fn handle_pong(&mut self, pong: Pong, now: Time) {
+    pub fn handle_pong(&mut self, pong: Pong, is_network_new: bool, now: Time) {
         self.is_congested = false;
-        let is_first = self.word.replace(pong).is_none();
+        let is_first = self.word.replace(pong).is_none() || is_network_new;
         if std::mem::take(&mut self.awaits_pong) {
             let took = now - self.pinged_at;
             (self.round_trip, self.answered_ping) = (took.min(GIVE_UP_AFTER), self.pinged_at);
             self.least_round_trip = if is_first { took } else { took.min(self.least_round_trip) };
+            self.pongs = if is_first { 1 } else { self.pongs.saturating_add(1) };
         }
+    }
+
+    pub fn has_enough_pongs(&self) -> bool {
+        self.pongs >= ENOUGH_PONGS
     }
 
     /// Since when an answer has been owed. A pong may be queued behind other traffic, which is proof of life too.

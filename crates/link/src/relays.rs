@@ -35,8 +35,10 @@ struct Known {
     /// The least that the latency can be.
     least_latency: Duration,
     is_measured: bool,
-    /// The latency may be from another network, so the next round trip replaces it.
+    /// The latency may be from another network. Only the least of several round trips can show that it is longer now.
     is_stale: bool,
+    /// The latency is such a least, or too short to hide a queue.
+    is_timed: bool,
     strikes: Strikes,
     /// What the relay in use says is wrong with this one.
     hearsay: Option<Condition>,
@@ -67,6 +69,14 @@ impl Relays {
             .iter_mut()
             .zip(latencies)
             .for_each(|(known, latency)| (known.latency, known.is_stale) = (latency, true));
+    }
+
+    pub fn is_stale(&self, relay: RelayId) -> bool {
+        self.known[relay.index()].is_stale
+    }
+
+    pub fn is_timed(&self, relay: RelayId) -> bool {
+        self.known[relay.index()].is_timed && !self.is_stale(relay)
     }
 
     pub fn latency(&self, relay: RelayId) -> Option<Duration> {
@@ -138,15 +148,28 @@ impl Relays {
         Standing { latency, ..self.as_candidate(relay, condition, now) }
     }
 
-    /// Queues only add to a round trip, so the least is kept.
-    pub fn measure(&mut self, relay: RelayId, round_trip: Duration) {
+    /// Queues only add to a round trip, so the least is kept. One shows how near a relay is, but not how far unless it
+    /// `is_sure`.
+    pub fn measure(&mut self, relay: RelayId, round_trip: Duration, is_sure: bool) {
         // What has just shortened this one may be a queue that has gone, and the others were timed in that too.
         if self.latencies().iter().flatten().all(|earlier| round_trip + CLEAR_GAIN < *earlier) {
             self.doubt_latencies();
         }
+        match self.latency(relay).filter(|_| self.is_stale(relay)) {
+            // The device is where it was.
+            Some(was) if was.abs_diff(round_trip) <= CLEAR_GAIN => {
+                self.known.iter_mut().for_each(|known| known.is_stale = false);
+                self.known[relay.index()].is_timed = true;
+            }
+            Some(was) if was < round_trip && !is_sure => return,
+            _ => {}
+        }
         let known = &mut self.known[relay.index()];
         let least = known.at_most(round_trip);
-        (known.latency, known.least_latency, known.is_measured) = (Some(least), least, true);
+        (known.latency, known.least_latency) = (Some(least), known.least_latency.min(least));
+        if is_sure || least <= CLEAR_GAIN {
+            (known.least_latency, known.is_measured, known.is_timed) = (least, true, true);
+        }
     }
 
     /// Takes in the word of the relay in use. `earlier` is its last.
@@ -170,6 +193,9 @@ impl Relays {
 
     /// No relay is further than the way through the own one, or nearer than its distance from that less the device's.
     pub fn bound_latencies(&mut self, own: RelayId, word: &Pong) {
+        if self.is_stale(own) {
+            return;
+        }
         let near = self.latency(own).unwrap_or_default();
         for relay in own.others() {
             let known = &mut self.known[relay.index()];
@@ -178,6 +204,8 @@ impl Relays {
                 continue;
             }
             let most = known.at_most(near + far);
+            // From so near, the way through the own relay is about the distance.
+            known.is_timed |= near <= 2 * CLEAR_GAIN;
             if !known.is_measured {
                 (known.least_latency, known.is_measured) = (far.saturating_sub(near), near <= CLEAR_GAIN);
             }
@@ -290,6 +318,7 @@ impl Relays {
 impl Known {
     fn at_most(&mut self, latency: Duration) -> Duration {
         let is_stale = std::mem::take(&mut self.is_stale);
+        self.is_timed &= !is_stale;
         self.latency.filter(|_| !is_stale).map_or(latency, |was| was.min(latency))
     }
 

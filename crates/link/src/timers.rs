@@ -34,7 +34,7 @@ pub const SETTLE_IN: Duration = Duration::from_secs(10);
 pub const IN_USE_FOR: Duration = Duration::from_secs(15);
 /// A relay's word that it has a queue, or is busy, is worth nothing after this, since it may be lying.
 pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
-/// After a session begins: what is known of other relays is doubted, and promising ones are dialled. It grows fourfold.
+/// After a session begins: what is known of other relays is doubted, and promising ones are dialled. It doubles.
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
 pub const CROWD_SPREAD: Duration = Duration::from_secs(25);

@@ -21,6 +21,9 @@ const MOST_STRAIN: Duration = Duration::from_millis(250);
 const LONGEST_DETOUR: Duration = Duration::from_millis(160);
 /// Nodes are compared over about so long. Among equals on noisy machines, two always look prompt at any one moment.
 const COMPARED_OVER: Duration = Duration::from_secs(3);
+/// A node is tipping over if its queues have not emptied for so many ticks, are longer than at first, and make work wait so long.
+const TIPPING_TICKS: u32 = 4;
+const TIPPING_WAIT: Duration = Duration::from_millis(120);
 /// A node is thrifty at any height, spared from this one, and climbs no higher than twice that.
 const SPARED_HEIGHT: f32 = 1.5;
 /// Of its devices, what a node sends away in a tick while its work waits [`SLOW_WAIT`] and its peers' not at all.
@@ -55,6 +58,10 @@ pub struct Ladder {
     least_queued: Duration,
     last_queued: Duration,
     wait: Duration,
+    /// For how many ticks in a row work has stood, and for how long in the first of them.
+    backlog: Option<(u32, Duration)>,
+    /// The backlog has lasted and grown. That of a stall is longest at first.
+    is_falling_behind: bool,
     strain: Duration,
     /// This node's strain and the others', averaged.
     usual: [Duration; 2],
@@ -137,11 +144,8 @@ impl Ladder {
         self.has_sent_viewers = true;
     }
 
-    /// A round trip that is timed under strain includes that.
     pub fn set_detour(&mut self, detour: Duration) {
-        if self.rung == Rung::Prompt {
-            self.detour = detour.min(LONGEST_DETOUR);
-        }
+        self.detour = detour.min(LONGEST_DETOUR);
     }
 
     pub fn was_paused(&self) -> bool {
@@ -180,6 +184,8 @@ impl Ladder {
 
         let [own, theirs] = self.usual;
         let room = others.map_or(0.0, |others| 1.0 - others.div_duration_f32(SLOW_WAIT));
+        // The average would take seconds to show what is already certain.
+        let own = if self.is_falling_behind && live >= TIPPING_WAIT { own.max(live) } else { own };
         let is_outdone = live >= SLOW_WAIT && own >= SLOW_WAIT.max(2 * theirs).max(self.detour) && room > 0.0;
         let is_starved = match self.rung {
             _ if others.is_none() => false,
@@ -235,6 +241,10 @@ impl Ladder {
         // One hiccup, however long, falls into one tick.
         let live = mean.min(std::mem::replace(&mut self.last_mean, mean));
         let standing = std::mem::replace(&mut self.least_queued, self.last_queued);
+        let (ticks, first) = self.backlog.unwrap_or((0, standing));
+        self.backlog = (standing >= STRAINED_WAIT).then_some((ticks.saturating_add(1), first));
+        self.is_falling_behind =
+            self.backlog.is_some_and(|(ticks, _)| ticks >= TIPPING_TICKS) && standing > first;
         self.wait = standing.min(PAUSE).max(self.wait - self.wait / EASING_TICKS);
         self.strain = live.min(MOST_STRAIN).max(self.strain - 2 * self.strain / EASING_TICKS);
         let weight = span.min(COMPARED_OVER / 3).div_duration_f32(COMPARED_OVER);
@@ -285,6 +295,12 @@ mod tests {
     fn a_stall_of_a_second_now_and_then_sends_nobody_away() {
         let waits = |ticks| (0..ticks).map(|tick| if tick % 25 < 5 { 900 } else { 5 });
         assert!((1..200).all(|ticks| after(waits(ticks), 0).rung() < Rung::Slow));
+    }
+
+    #[test]
+    fn a_backlog_that_grows_sends_devices_away_within_a_second_and_one_that_drains_does_not() {
+        assert_eq!(after([90, 110, 130, 150, 170], 0).rung(), Rung::Slow);
+        assert_eq!(after([400, 350, 300, 320, 250], 0).rung(), Rung::Spared);
     }
 
     #[test]

@@ -14,6 +14,9 @@ use crate::timers::{
     QUEUED_ROUND_TRIP, RETURN_SPREAD, SHORT_WAIT, SILENCE, STARVED_BEAT, WIDEST_SPACING,
 };
 
+/// A route may become longer, so the least round trip is forgotten by this much with each heartbeat.
+const DISTANCE_CREEP: Duration = Duration::from_micros(100);
+
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<NodeId, Peer>,
@@ -54,6 +57,8 @@ pub struct Peer {
     heard_at: Option<Time>,
     returned_at: Option<Time>,
     round_trip: Duration,
+    /// The least, which no queue inflates.
+    distance: Option<Duration>,
     pub health: Health,
     /// That of its last answer.
     pub release: Option<Release>,
@@ -180,9 +185,16 @@ impl Peers {
         self.iter().filter(|(node, _)| node.relay == relay).filter_map(|(_, peer)| peer.round_trip()).min()
     }
 
-    /// The round trip to the nearest peer that could take this node's devices.
+    /// Of a relay that answers.
+    pub fn distance(&self, relay: RelayId) -> Option<Duration> {
+        let answering = self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
+        answering.filter_map(|(_, peer)| peer.distance).min()
+    }
+
+    /// The distance of the nearest peer that could take this node's devices.
     pub fn nearest_ready(&self) -> Option<Duration> {
-        self.iter().filter(|(_, peer)| peer.health.is_ready()).filter_map(|(_, peer)| peer.round_trip()).min()
+        let ready = self.iter().filter(|(_, peer)| peer.is_up && peer.health.is_ready());
+        ready.filter_map(|(_, peer)| peer.distance).min()
     }
 
     /// A node that has only just started, or that owns nothing, has no evidence and assumes the best.
@@ -362,6 +374,7 @@ impl Peers {
         let took = now - Time(sent_us);
         let sample = took.min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
+        peer.distance = Some(peer.distance.map_or(sample, |least| sample.min(least + DISTANCE_CREEP)));
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
         (peer.is_level, peer.up_since) = (is_level, if peer.is_up { peer.up_since } else { now });
         let lateness = took.saturating_sub(FURTHEST_ROUND_TRIP).min(LONGEST_LAG);

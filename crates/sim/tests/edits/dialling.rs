@@ -72,3 +72,52 @@ fn a_device_that_began_at_a_far_relay_goes_home_as_soon_as_it_is_used() {
         assert!(world.run_within(ms(1000), |world| relay_of(world, ann) == Some(relay(0))), "seed {seed}");
     }
 }
+
+/// Delays the first pong that the nearest relay sends after each challenge, as admission does in a crowd.
+fn admit_slowly_at_home(world: &mut World) {
+    let mut is_first = false;
+    world.tamper(move |packet| match packet.message {
+        _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
+        Message::ToDevice(ToDevice::Challenge { .. }) => {
+            is_first = true;
+            Fate::Delay(ms(200))
+        }
+        Message::ToDevice(ToDevice::Pong(_)) if std::mem::take(&mut is_first) => Fate::Delay(ms(200)),
+        _ => Fate::Deliver,
+    });
+}
+
+#[test]
+fn the_wait_for_admission_does_not_pass_for_distance() {
+    for seed in 0..3 {
+        let mut world = World::new(seed);
+        admit_slowly_at_home(&mut world);
+        let [ann] = world.add_users();
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(relay_of(&world, ann), Some(relay(0)), "seed {seed}");
+    }
+}
+
+/// Three in four of its relay's pongs are late.
+#[test]
+fn a_device_that_wakes_up_where_it_was_is_not_driven_away_by_a_queue() {
+    for seed in 0..3 {
+        let mut world = World::new(seed);
+        let ([ann], _) = team(&mut world);
+        world.run_for(Duration::from_secs(60));
+        let mut pongs = 0;
+        world.tamper(move |packet| match packet.message {
+            Message::ToDevice(ToDevice::Pong(_)) if packet.from.relay() == Some(relay(0)) => {
+                pongs += 1;
+                if pongs % 4 == 0 { Fate::Deliver } else { Fate::Delay(ms(200)) }
+            }
+            _ => Fate::Deliver,
+        });
+        world.take_traffic(ann);
+        world.act(ann, |device| device.reconnect_now());
+        let has_left = |world: &mut World| relay_of(world, ann) != Some(relay(0));
+        assert!(!world.run_within(Duration::from_secs(60), has_left), "seed {seed}");
+        let dials = world.take_traffic(ann).dials;
+        assert!(dials <= 1, "{dials} dials, though only the standby needs one");
+    }
+}
