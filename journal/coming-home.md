@@ -38,12 +38,48 @@ How many the door turned away as well was not counted.
 One run with those six had **a seen p99 of 127 ms against 159, and a saved p99 of 100 against 154.** It had 1,434 devices away after the warm-up and 360 at the end, so it began worse, and none had been sent away.
 No change has a figure of its own on real processes. In the simulator, the script of a device that began far away fails without the first.
 
+Detours were still 57% of the slowest 1%, since a device went home only once it was used.
+
+## Distances were timed through queues
+
+An eighth of the peak on rented machines then had 42,000 moves to a "nearer" relay in its storm. Afterwards 10,000 devices were at a foreign relay for that reason. Reading found three places where a queue passed for distance.
+
+| Where | What followed | Now |
+|---|---|---|
+| One ping, which waits for admission, timed a relay | That relay was ruled out until the next review. | Only the least of four pongs rules a relay out, or lets a device leave it for a nearer one. One pong within 30 ms is enough. |
+| After `reconnect_now`, the first pong replaced all that the device knew | In the lab that happens 11,000 times a minute. A late pong made every relay look nearer, so the device dialled up to four, and moved to any that answered 30 ms sooner. | A pong within 30 ms of the remembered figure confirms all five. It takes four to raise one, and a relay that says it is busy raises none. |
+| A relay named its smoothed round trips to the others | A device subtracts its own from them for a lower bound. Under load that ruled out its home without a dial. | It names the least, which it forgets by 0.1 ms a heartbeat. |
+
+Reviews now come after 16, 32, 64 s and so on, where their gaps grew fourfold. So a device is away after an overload for no longer than that lasted.
+Two scripts in `dialling.rs` show the first two rows. The third has none, and no change has a figure of its own.
+
+Release 0.7 has the same timing by one ping. It has no door, so I presume that its devices' first race more often ended at home. I did not test that.
+TCP's own round trip would be immune to a node's queues, but a browser cannot see it, and a proxy shortens it.
+
+## A node that tips over
+
+Bridging nodes that said they were late had hidden the seconds until such a node sends its devices away. Without it, `slow_machines.rs` had a p99 of 660 to 860 ms at a fifth of a processor, against its limit of 231.
+A trace of the ladder showed two causes. The average over 3 s took 2 s to reach 80 ms. And the way round, which the strain must exceed, had been timed through the node's own queue and kept, which cost 4 s more. It is now the least round trip.
+
+These are of [switches](coming-home/tipping-switches.patch) on one build, with seed 1. The test stops at its first miss.
+
+| Devices are also sent away | The worst p99 at 0.2 and 0.18, ms |
+|---|---|
+| Never | 660 |
+| Once the average exceeds the true way round | 660 |
+| After 7 late ticks; the same, twice as many at a time | 420; 180 and 300 |
+| After the standing wait has risen in 3 ticks in a row, twice as many | 260 |
+| The same after 2 ticks, four times as many | 120 and 120 |
+| After the mean wait has risen in 3 ticks, twice as many; in 4 ticks | 120 and 120; 260 |
+| At 120 ms, after queues have not emptied for 3 ticks | 120 and 140 |
+| **The same after 4 ticks** | 160 and 140 |
+| The same after 5 ticks | 360 |
+
+I took the latest decision that passes. Noise alone often rises three times in a row, while a queue that never empties is an overload. The rule also wants the queue to be longer than in its first tick, since a stall's backlog is longest at first.
+What the sooner decision costs in needless moves on rented machines is not measured.
+
 ## What it does not do
 
-**Detours are still 57% of the slowest 1%.** A device goes home only once it is used, and its first edits presumably take the detour meanwhile. The root is the timing by one ping that includes admission.
-Next, a connection should be pinged again before it is judged too far, and a board's opening should start the look.
-
-**A node that tips over is now waited for.** Bridging nodes that said they were late had hidden the seconds until such a node sends its devices away. Without it, `slow_machines.rs` has a p99 of 840 ms at a fifth of a processor, against its limit of 231.
-With the switches above in nine combinations it had 820 to 860, so none of them matters there. The decision must come sooner when a standing wait keeps growing, or bridging needs a budget.
+A device that was warned or sent away goes home no sooner than before, unless a spoilt distance kept it away. On rented machines many stayed away for over a minute, and I did not trace how many of their nodes were still busy.
 
 A slow gateway does not hand devices to a sibling. In a cell the gateway is also the board's owner, so a sibling would wait for the same node.
