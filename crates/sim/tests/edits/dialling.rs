@@ -103,7 +103,8 @@ fn the_wait_for_admission_does_not_pass_for_distance() {
 fn a_device_that_wakes_up_where_it_was_is_not_driven_away_by_a_queue() {
     for seed in 0..3 {
         let mut world = World::new(seed);
-        let ([ann], _) = team(&mut world);
+        let [ann] = world.add_users();
+        world.group_of(ann, &[]);
         world.run_for(Duration::from_secs(60));
         let mut pongs = 0;
         world.tamper(move |packet| match packet.message {
