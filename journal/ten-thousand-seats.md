@@ -40,4 +40,4 @@ With recovery keys seated, a team of 2,000 had a 99th percentile of 600 to 900 m
 ## What is still open
 
 - Unmerged leaves gather at nodes that are above no committer, in a group that grows by links alone, and under version 5. A join there stays slow until members have filled the tree.
-- A writer still clones the roster at each epoch.
+- A writer still [encodes and hashes the whole roster](following-an-epoch.md) at each epoch.
