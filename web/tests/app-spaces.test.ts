@@ -31,7 +31,6 @@ async function toList({ page }: Person): Promise<void> {
 
 async function write(person: Person, text: string): Promise<void> {
   await person.type(text);
-  await person.sees('Saving…');
   await person.sees('Saved');
 }
 
@@ -184,6 +183,7 @@ test('the purge of an admin who was demoted meanwhile is refused, says so, and l
   await bo.sees('Not done until three relays are in reach');
   assert.ok(await button(bo.page, 'Bring back').isDisabled());
   await ada.page.getByLabel('Role of Bo').selectOption('editor');
+  await eventually(async () => assert.equal(await ada.page.getByLabel('Role of Bo').inputValue(), 'editor'));
   await row(ada.page, 'Still').waitFor({ state: 'hidden' });
   bo.line.mend();
   await bo.sees('Not done: Purge 1 board.');
@@ -248,7 +248,10 @@ test('a board that is shared alone lets in a guest and no further, and a colleag
   bo.line.cut();
   await bo.type(' offline');
   await bo.sees('On this device only');
+  ada.line.cut();
   await confirm(ada.page, 'Share only this board');
+  await ada.sees('Not moved yet');
+  ada.line.mend();
   await ada.page.getByRole('dialog', { name: 'Share this board' }).getByText('Bo', { exact: true }).waitFor();
   await ada.click('Close');
   const guest = await arrive(world, 'Guest', await ada.inviteLink('Can view'));

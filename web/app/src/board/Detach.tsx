@@ -1,3 +1,4 @@
+import { useState } from 'react';
 import type { Member, TessellateProvider } from 'tessellate-sync';
 
 import { Confirm } from '../parts';
@@ -13,10 +14,13 @@ interface Props {
 }
 
 export function Detach({ provider, members, ask }: Props) {
+  // Only its last step is among the space's changes.
+  const [isMoving, setMoving] = useState(false);
   const detach = async () => {
+    setMoving(true);
     // The new group's list of members begins without names.
     recordNames(provider.doc, members);
-    const { id } = await provider.board.detach({ inherit: 'editor' });
+    const { id } = await provider.board.detach({ inherit: 'editor' }).finally(() => setMoving(false));
     if (location.hash === `#/board/${provider.board.id}`) location.replace(`#/board/${id}${SHARING}`);
   };
   return (
@@ -25,11 +29,15 @@ export function Detach({ provider, members, ask }: Props) {
         For a guest, this board can leave the space and get links of its own. Members keep it among their
         boards.
       </small>
-      <Confirm
-        label="Share only this board"
-        question="Move it out for good?"
-        onConfirm={() => ask(detach())}
-      />
+      {isMoving ? (
+        <small className="waiting">Not moved yet</small>
+      ) : (
+        <Confirm
+          label="Share only this board"
+          question="Move it out for good?"
+          onConfirm={() => ask(detach())}
+        />
+      )}
     </div>
   );
 }

@@ -2,6 +2,7 @@
 
 import { useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate, TessellateProvider } from 'tessellate-sync';
+import type { Doc, Transaction } from 'yjs';
 
 import { BLIP_MS, useConnection, useLasting, useLingering, useLive } from '../hooks';
 import { isShutOut, useStanding } from '../Standing';
@@ -45,6 +46,19 @@ export function useFreshness(
   return isBehind || connection === 'cut-off' ? 'loading' : 'current';
 }
 
+/** A provider is `saving` until the device has compared its document, which may come after the sync. That is no edit. */
+function useIsOpening(doc: Doc, isOver: boolean): boolean {
+  const [isOpening, setOpening] = useState(true);
+  if (isOpening && isOver) setOpening(false);
+  useEffect(() => {
+    if (!isOpening) return;
+    const note = ({ local, changed }: Transaction) => local && changed.size > 0 && setOpening(false);
+    doc.on('afterTransaction', note);
+    return () => doc.off('afterTransaction', note);
+  }, [doc, isOpening]);
+  return isOpening;
+}
+
 interface Props {
   client: Tessellate;
   provider: TessellateProvider;
@@ -66,12 +80,14 @@ export function Indicator({ client, provider, info, freshness, isStoring, lacksI
     return () => removeEventListener('beforeunload', warn);
   }, [saveState]);
 
+  const isLoading =
+    useIsOpening(provider.doc, isStoring || saveState !== 'saving') || freshness === 'loading';
   const isOutOfReach = connection === 'offline' || connection === 'cut-off';
   const isOnItsWay = saveState === 'saving' || (saveState === 'local' && !isOutOfReach);
-  const isSaving = useLingering(isOnItsWay && mayEdit && freshness !== 'loading', SAVING_LINGERS_MS);
+  const isSaving = useLingering(isOnItsWay && mayEdit && !isLoading, SAVING_LINGERS_MS);
   const state = (): keyof typeof STATES => {
     if (saveState === 'refused' || isStranded) return 'refused';
-    if (freshness === 'loading') return 'loading';
+    if (isLoading) return 'loading';
     if (!mayEdit) return 'viewing';
     if (isSaving) return 'saving';
     if (saveState === 'local') return 'local';
