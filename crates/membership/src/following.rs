@@ -2,6 +2,7 @@
 //!
 //! The device that has made the change does it, as a further part of that change. Only the roles that are wanted are
 //! stored. Each follower works out from its roster what is left to do, so a restart comes to the same.
+//! Another admin may have changed those roles since, so the space's roster is read again before and after the visits.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,7 @@ use tessellate_group::{Action, MAX_MOVES};
 use tessellate_wire::{BoardId, BoardKey, GroupId, Hash, UserId};
 
 use super::changes::Part;
-use super::group::{FollowerVisit, Goal};
+use super::group::{FollowerVisit, Goal, SpaceCheck};
 use super::{Asked, ChangeId, Error, Host, Membership, Refused, Role};
 use crate::rows::Table;
 
@@ -30,6 +31,8 @@ pub(super) struct Following {
     #[serde(skip)]
     pub visits: Option<BTreeMap<GroupId, FollowerVisit>>,
     #[serde(skip)]
+    pub check: SpaceCheck,
+    #[serde(skip)]
     pub failure: Option<Refused>,
     #[serde(skip)]
     pub deleted: Vec<GroupId>,
@@ -43,7 +46,8 @@ impl Followings {
     }
 
     pub fn involve(&self, group: GroupId) -> bool {
-        self.0.values().flat_map(|it| &it.visits).any(|visits| visits.contains_key(&group))
+        self.0.contains_key(&group)
+            || self.0.values().flat_map(|it| &it.visits).any(|visits| visits.contains_key(&group))
     }
 }
 
@@ -85,6 +89,13 @@ impl Membership {
         for (space, following) in &mut self.shared.followings.0 {
             if std::mem::take(&mut following.is_unstored) {
                 host.rows_mut().put(Table::Followings.of(space), following);
+            }
+            if matches!(following.check, SpaceCheck::Due) {
+                self.groups.touch_or_add(*space);
+                (following.check, has_touched) = (SpaceCheck::Asking(Default::default()), true);
+            }
+            if !matches!(following.check, SpaceCheck::Done) {
+                continue;
             }
             let all = || following.followers.keys().map(|id| (*id, FollowerVisit::default())).collect();
             let visits = following.visits.get_or_insert_with(all);

@@ -43,6 +43,11 @@ pub(super) const REVOKED_SINCE: &str = "has been revoked since the group was mad
 pub struct Refused(pub String);
 
 impl Refused {
+    /// Whether the change holds in its space, and has failed only in a detached board that follows that.
+    pub fn is_from_follower(&self) -> bool {
+        self.0.starts_with(NOT_FOLLOWED)
+    }
+
     pub fn code(&self) -> Code {
         let own = [
             (AWAY_TOO_LONG, Code::Superseded),

@@ -9,6 +9,7 @@ use super::offboarding::Visit;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::changes::Part;
+use crate::following::Following;
 use crate::refused::NOT_FOLLOWED;
 use crate::{Asked, Change, Error, Refused, Status};
 
@@ -22,6 +23,15 @@ pub(crate) struct FollowerVisit {
     has_sought: bool,
     confirming: Visit,
     attempts: u8,
+}
+
+/// Whether the roles to pass on are still those of the space.
+#[derive(Default)]
+pub(crate) enum SpaceCheck {
+    #[default]
+    Due,
+    Asking(Visit),
+    Done,
 }
 
 enum Step {
@@ -58,11 +68,14 @@ impl Group {
         let following = context.followings.0.entry(space).or_default();
         following.roles.insert(user, roster.role(user));
         (following.followers, following.visits, following.failure) = (followers, None, None);
-        following.is_unstored = true;
-        if let Some(change) = wish.change.filter(|_| !wish.is_leave())
-            && following.changes.insert(change, (user, takes_away)).is_none()
+        (following.check, following.is_unstored) = (SpaceCheck::Due, true);
+        // An offboarding's removals belong to no change.
+        let offboardings = context.offboardings.0.iter().filter(|(_, it)| takes_away && it.user == user);
+        for change in offboardings.map(|(change, _)| *change).chain(wish.change.filter(|_| !wish.is_leave()))
         {
-            context.changes.add_part(context.host, change);
+            if following.changes.insert(change, (user, takes_away)).is_none() {
+                context.changes.add_part(context.host, change);
+            }
         }
     }
 
@@ -70,6 +83,9 @@ impl Group {
         let (id, mut deadline) = (self.id(), None);
         let mut open = std::mem::take(&mut context.followings.0);
         for (space, following) in &mut open {
+            if *space == id {
+                deadline = deadline.into_iter().chain(self.check_roles(context, following)).min();
+            }
             let Some(visits) = &mut following.visits else { continue };
             let Some(visit) = visits.get_mut(&id).filter(|visit| visit.is_awake) else { continue };
             match self.follow(context, *space, &following.roles, following.followers[&id], visit) {
@@ -82,9 +98,37 @@ impl Group {
                 Step::Failed(why) => following.failure = Some(Refused(format!("{NOT_FOLLOWED} {id}: {why}"))),
             }
             visits.remove(&id);
+            if visits.is_empty() {
+                following.check = SpaceCheck::Due;
+            }
         }
         context.followings.0 = open;
         deadline
+    }
+
+    /// The space's part. Returns when to ask relays again.
+    fn check_roles(&mut self, context: &mut Context, following: &mut Following) -> Option<Time> {
+        let SpaceCheck::Asking(confirming) = &mut following.check else { return None };
+        let info = self.info();
+        let is_inside =
+            info.status == Status::Member && !info.needs_upgrade && !self.has_lapsed(context.host);
+        if is_inside && !self.confirm_roster(context, confirming) {
+            return Some(confirming.retry.at());
+        } else if is_inside && self.catch_up.is_behind() {
+            return None;
+        }
+        let mut roles = following.roles.clone();
+        match self.member(context.host, context.account).filter(|_| is_inside) {
+            Some(member) => roles.iter_mut().for_each(|(user, role)| *role = member.roster().role(*user)),
+            // It cannot tell whether a right still holds.
+            None => roles.retain(|_, role| role.is_none()),
+        }
+        if roles != following.roles {
+            (following.roles, following.visits, following.failure) = (roles, None, None);
+            following.is_unstored = true;
+        }
+        following.check = SpaceCheck::Done;
+        None
     }
 
     fn follow(

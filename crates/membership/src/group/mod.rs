@@ -36,7 +36,7 @@ mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub(crate) use self::following::FollowerVisit;
+pub(crate) use self::following::{FollowerVisit, SpaceCheck};
 use catch_up::CatchUp;
 use chapters::Gathering;
 use checkpoint::Checkpoint;

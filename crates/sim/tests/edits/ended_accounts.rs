@@ -63,6 +63,26 @@ fn a_user_leaves_with_nobody_online_and_no_device_or_key_gets_back_in() {
     world.settle();
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "its edit counts")]
+fn a_device_of_an_ended_user_cannot_write_while_the_members_are_away() {
+    let (mut world, [ann, eve], group, key) = with_leaver(7);
+    let laptop = world.link_device(eve);
+    world.settle();
+    world.open(laptop, group);
+    world.devices().into_iter().filter(|it| ![eve, laptop].contains(it)).for_each(|it| world.isolate(it));
+    let change = world.delete_account(eve, &key).unwrap();
+    world.await_outcome(eve, change).unwrap();
+    world.run_for(MINUTE);
+    _ = world.try_set(laptop, group, "late", "word");
+    world.run_for(ms(2_000));
+    world.heal();
+    world.open(ann, group);
+    world.run_for(MINUTE);
+    assert!(!world.board(ann, group).contains_key("late"), "its edit counts");
+}
+
 #[test]
 fn a_wrong_key_or_a_last_admin_changes_nothing() {
     let (mut world, [ann, eve], group, old) = with_leaver(2);

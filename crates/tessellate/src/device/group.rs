@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
-use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Role, Status, UserId};
+use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Refused, Role, Status, UserId};
 
 use super::owning;
 use super::session::{NotConfirmed, Session, print_own_copy, print_unless_failed};
@@ -162,8 +162,10 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
     for (user, reason) in &committed.left_out {
         let [had_role, has_role] = [&before, &members]
             .map(|listed| listed.iter().any(|member| member.user == *user && member.role == role));
-        not_added += usize::from(!has_role);
+        let is_halfway = Refused(reason.clone()).is_from_follower();
+        not_added += usize::from(!has_role || is_halfway);
         let what = match (had_role, has_role) {
+            _ if is_halfway => "added only in part",
             (_, false) => "left out",
             (true, true) => "in the group before",
             (false, true) => "added, but one of its devices has no seat",

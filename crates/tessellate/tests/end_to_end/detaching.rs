@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::Relays;
+use crate::harness::{Home, Relays};
 
 #[test]
 fn a_guest_gets_one_board_and_colleagues_keep_it_until_they_leave_the_space() {
@@ -38,6 +38,33 @@ fn a_guest_gets_one_board_and_colleagues_keep_it_until_they_leave_the_space() {
 
     ann.ok(&["group", "remove", &space, &bob.user]);
     guest.assert_members(&own, &[&ann, &guest]);
+}
+
+/// The new group follows the space, and the second user has then joined the space by a link.
+fn with_newcomer_by_link(relays: &Relays) -> ([Home; 2], [String; 2]) {
+    let [ann, bob] = ["ann", "bob"].map(|name| relays.user(name));
+    let space = ann.group_with(&[]);
+    let board = ann.ok(&["board", "create", &space, "--title", "Plan"]);
+    let own = ann.ok(&["board", "detach", &board, "--inherit", "editor"]);
+    bob.ok(&["invite", "join", &ann.ok(&["invite", "create", &space, "--role", "admin"])]);
+    ([ann, bob], [space, own])
+}
+
+#[test]
+fn an_add_that_does_not_reach_a_detached_board_fails_and_names_it() {
+    let relays = Relays::start();
+    let (([_, bob], [space, own]), cat) = (with_newcomer_by_link(&relays), relays.user("cat"));
+    bob.refused(&["group", "add", &space, &cat.user], &own);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is not in the new group")]
+fn someone_who_joins_the_space_by_a_link_gets_its_detached_boards() {
+    let relays = Relays::start();
+    let ([ann, bob], [_, own]) = with_newcomer_by_link(&relays);
+    ann.ok(&["sync"]);
+    assert!(ann.status(&own)["members"].to_string().contains(&bob.user), "it is not in the new group");
 }
 
 #[test]

@@ -217,6 +217,97 @@ fn a_removal_is_not_done_until_it_holds_in_the_new_group() {
 }
 
 #[test]
+fn nor_is_an_offboarding_by_an_owner_who_came_after_the_move() {
+    let (mut world, [ann, bob], space, board) = with_board(15);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    let ([company], user) = (world.add_users(), world.user(bob));
+    world.run_for(ms(3_000));
+    world.commit(ann, space, Change::SetOwner { user: world.user(company) });
+    world.run_for(ms(3_000));
+    let change = world.act(company, |core| core.with_membership(|it, host| it.offboard(host, user, None)));
+    world.await_outcome(company, change.unwrap()).unwrap();
+    assert_eq!(role_in(&mut world, company, own, bob), None);
+    world.settle();
+}
+
+/// One admin goes away in the middle of an add, and returns after another has removed that user.
+fn undo_a_halted_add(is_asked_there: bool) -> (World, [Dev; 2], GroupId) {
+    let (mut world, [ann, _], space, board) = with_board(12);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    let [dan] = world.add_users();
+    world.run_for(ms(3_000));
+    let add = Change::Add { users: vec![world.user(dan)], role: Role::Editor };
+    let before = world.group(ann, space).unwrap().epoch;
+    world.change(ann, space, add);
+    world.run_until("it is halfway", |world| match is_asked_there {
+        true => {
+            world.device(ann).membership().changes().any(|it| it.group == Some(own) && it.outcome.is_none())
+        }
+        false => world.group(ann, space).unwrap().epoch > before,
+    });
+    world.isolate(ann);
+    world.run_for(ms(2_000));
+    world.commit(cat, space, Change::Remove { user: world.user(dan) });
+    world.restart(ann);
+    world.heal();
+    world.run_for(MINUTE);
+    (world, [cat, dan], own)
+}
+
+#[test]
+fn an_add_that_goes_on_after_a_removal_leaves_the_user_out_of_the_new_group() {
+    for is_asked_there in [false, true] {
+        let (mut world, [cat, dan], own) = undo_a_halted_add(is_asked_there);
+        assert_eq!(role_in(&mut world, cat, own, dan), None);
+        assert!(is_asked_there || world.group(dan, own).is_none(), "it has had a seat");
+        world.settle();
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it has had a seat")]
+fn nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment() {
+    let (world, [_, dan], own) = undo_a_halted_add(true);
+    assert!(world.group(dan, own).is_none(), "it has had a seat");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is still in the new group")]
+fn a_leaver_whose_device_stays_away_is_out_of_the_new_group() {
+    let (mut world, [ann, bob], space, board) = with_board(13);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(2_000));
+    world.isolate(ann);
+    world.change(bob, space, Change::Leave);
+    world.run_for(ms(2_000));
+    world.heal();
+    world.isolate(bob);
+    world.run_for(MINUTE);
+    assert_eq!(role_in(&mut world, ann, space, bob), None);
+    assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is still in the new group")]
+fn so_is_a_user_whose_remover_is_lost_halfway() {
+    let (mut world, [ann, bob], space, board) = with_board(14);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(2_000));
+    let before = world.group(cat, space).unwrap().epoch;
+    world.change(cat, space, Change::Remove { user: world.user(bob) });
+    world.run_until("it has committed", |world| world.group(cat, space).unwrap().epoch > before);
+    world.isolate(cat);
+    world.run_for(MINUTE);
+    assert_eq!(role_in(&mut world, ann, space, bob), None);
+    assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
+}
+
+#[test]
 fn a_deleted_group_holds_up_no_later_admins_removal() {
     let (mut world, [ann, bob], space, board) = with_board(8);
     let own = detach(&mut world, ann, board, Some(Role::Editor));
