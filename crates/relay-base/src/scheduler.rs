@@ -29,6 +29,8 @@ pub enum Class {
     Witnesses,
     /// What the brake has held back.
     Writers,
+    /// Repeating records whose receipts are overdue.
+    Recalls,
     /// The first requests of devices that are failing over, and of other new sessions.
     HurriedSessions,
     NewSessions,
@@ -48,7 +50,7 @@ pub enum Class {
 
 const CLASSES: usize = Class::Storing as usize + 1;
 /// In the order of [`Class`].
-const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 12, 4, 2, 1, 4, 2, 2, 4];
+const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 4, 1, 12, 4, 2, 1, 4, 2, 2, 4];
 
 pub struct Scheduler {
     usual_quantum: usize,

@@ -63,6 +63,7 @@ pub use serving::downlinks::LinkNumber;
 use serving::listings::hand_over_listing;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
+use serving::recalls::Recalls;
 use serving::waiting_room::WaitingRoom;
 use serving::witness::{Prompted, Unsigned};
 pub use shared::Shared;
@@ -98,6 +99,7 @@ pub struct Owner<S> {
     pulls: Pulls,
     new_logs: NewLogs,
     waiting: WaitingRoom,
+    recalls: Recalls,
     fetching: Fetching,
     backfill: Backfill,
     bridges: serving::bridges::Bridges,
@@ -172,6 +174,7 @@ impl<S: Store> Owner<S> {
             follower,
             new_logs: NewLogs::default(),
             waiting: WaitingRoom::default(),
+            recalls: Recalls::default(),
             fetching: Fetching::default(),
             backfill: Backfill::default(),
             bridges: Default::default(),
@@ -386,6 +389,7 @@ impl<S: Store> Owner<S> {
         if !self.is_disk_stuck() && self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
             self.act_on_epochs();
         }
+        self.serve_recalls();
         self.serve_waiting();
         self.serve_fetches();
         // Whatever devices have asked, peers get their share.
@@ -523,6 +527,7 @@ impl<S: Store> Owner<S> {
             self.copies.deadline(&self.shared.cx),
             self.backfill.deadline(now, scheduler.quantum()).filter(|_| !scheduler.is_held(Class::Backfill)),
             self.waiting.deadline(now).filter(|_| !scheduler.is_held(Class::Readers)),
+            self.recalls_deadline(),
             self.peer_reads.deadline(now),
             self.pulls.deadline(now).filter(|_| !self.is_disk_stuck()),
             self.shared.sweep.deadline(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Request, Stub, ToDevice, ToRelay};
 use tessellate_wire::log::{Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
@@ -57,6 +57,47 @@ fn a_record_crosses_each_link_once_whichever_receipts_are_lost() {
 fn a_relay_that_lacks_a_recalled_record_is_sent_it() {
     let is_upload = |packet: &Packet, ann| matches!(request_from(packet, ann), Some(Request::Submit { .. }));
     assert_eq!(copies(is_upload, |_, _| {}), [2, 4]);
+}
+
+#[test]
+fn recalls_add_no_repeats_while_earlier_ones_lack_their_receipts() {
+    const EDITS: usize = 50;
+    let mut world = World::new(1);
+    let ([ann, _], group) = team(&mut world);
+    world.run_for(Duration::from_secs(30));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Receipt(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let repeated = world.meter_or_none(|packet| match &packet.message {
+        Message::Peer(PeerMessage::Batch(it))
+            if packet.to.relay() == Some(relay(1)) && it.seal.as_ref().is_some_and(|it| it.is_outline) =>
+        {
+            it.entries.iter().map(|entry| entry.run.records.iter().count()).sum()
+        }
+        _ => 0,
+    });
+    for key in 0..EDITS {
+        world.set(ann, group, &key.to_string(), "1");
+        world.run_for(ms(10));
+    }
+    world.run_for(ms(100));
+    let (topic, owner) =
+        (Topic::Board(group.first_board()), world.federation().owner(relay(0), group.shard()));
+    let store = world.store(owner);
+    let run = store.read(&topic, store.logs(&topic)[0].log, 0, usize::MAX).unwrap();
+    let stubs: Vec<Stub> = run.records.iter().map(|it| Stub::of(&Record::digest(&topic, it), it)).collect();
+    assert!(stubs.len() > EDITS / 5, "only {} records", stubs.len());
+
+    // As many as a crowd would make.
+    for _ in 0..10_000 / stubs.len() {
+        let message = Message::ToRelay(ToRelay::Request(Request::Recall { topic, stubs: stubs.clone() }));
+        world.inject(Packet { from: ann.into(), to: owner.into(), message });
+    }
+    world.run_for(ms(400));
+    assert!((1_000..1_300).contains(&repeated.get()), "{repeated:?} of 10,000 were repeated");
+    world.stop_tampering();
+    world.run_until("all is settled", |world| unsettled(world, ann, group) == 0);
 }
 
 #[test]

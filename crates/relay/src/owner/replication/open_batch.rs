@@ -73,6 +73,10 @@ impl OpenBatch {
         self.leaves.len() + leaves <= MAX_BATCH_RECORDS && self.records.len() < FULL_BYTES
     }
 
+    pub fn record_count(&self) -> usize {
+        self.leaves.len()
+    }
+
     pub fn size(&self) -> Size {
         Size { leaves: self.leaves.len(), bytes: self.records.len() + 100 * self.entries.len() + 256 }
     }

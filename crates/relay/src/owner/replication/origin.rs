@@ -45,6 +45,8 @@ pub struct Origin {
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
+    /// Those of the last `WINDOW` that are repeats.
+    repeats: VecDeque<(Time, Hash)>,
     progress: BTreeMap<NodeId, Progress>,
 }
 
@@ -91,6 +93,7 @@ impl Origin {
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
+            repeats: VecDeque::new(),
             progress: BTreeMap::new(),
         }
     }
@@ -106,6 +109,14 @@ impl Origin {
 
     pub fn is_saturated(&self) -> bool {
         self.sent_bytes > MAX_SENT_BYTES
+    }
+
+    /// How many repeated records await a second receipt. Old ones do not count, since theirs may never come.
+    pub fn awaited_repeats(&self, now: Time) -> usize {
+        let open = self.open.iter().filter(|batch| batch.is_repeat).map(OpenBatch::record_count);
+        let recent = self.repeats.iter().filter(|(sent_at, _)| now - *sent_at <= WINDOW);
+        let authors = recent.filter_map(|(_, root)| self.sent.get(root)).flat_map(|batch| &batch.authors);
+        open.chain(authors.filter(|it| it.signers < SAVED_RELAYS).map(|it| it.leaves.len())).sum()
     }
 
     /// How long batches queue for the peer. Zero unless it is live.
@@ -135,6 +146,7 @@ impl Origin {
             }
             self.forget(&root);
         }
+        self.repeats.retain(|(sent_at, _)| now - *sent_at <= WINDOW);
         self.progress.retain(|peer, _| cx.peers.get(*peer).is_some());
         for (node, progress) in &mut self.progress {
             progress.is_congested = cx.peers.is_trunk_full(*node);
@@ -507,6 +519,7 @@ impl Origin {
         self.forget(&root);
         self.sent_bytes += message.len();
         self.sent_order.push_back((now, root));
+        self.repeats.extend(is_repeat.then_some((now, root)));
         self.sent.insert(
             root,
             SentBatch {

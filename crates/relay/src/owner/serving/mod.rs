@@ -18,6 +18,7 @@ pub mod own_edits;
 mod pacing;
 mod presence;
 mod proofs;
+pub mod recalls;
 mod requests;
 pub mod waiting_room;
 pub mod witness;

@@ -100,6 +100,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn admit(&mut self, caller: Caller, request: Request) {
+        if let Request::Recall { topic: topic @ Topic::Board(_), stubs } = request {
+            return self.admit_recall(caller, topic, stubs);
+        }
         let (session, price) = (caller.session, price_of(&request));
         let is_first = || !self.waiting.queues.contains_key(&session);
         if is_edit(&request) || matches!(request, Request::Presence { .. }) || price == 0 && is_first() {
