@@ -6,6 +6,7 @@
 pub mod backend;
 pub mod fetched;
 pub mod flush;
+mod hashed;
 pub mod layout;
 mod log_ends;
 mod read;

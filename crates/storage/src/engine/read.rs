@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use tessellate_wire::log::{Head, LogId, Records, Run, head_of};
-use tessellate_wire::record::Record;
 use tessellate_wire::{Topic, codec};
 
 use super::backend::{Outcome, ReadTable};
+use super::hashed::head_after;
 use super::layout::{self, Chunk, ROW, SPANS};
 use super::tail::Tail;
 use super::topic_tail::TopicTail;
@@ -179,10 +179,7 @@ impl Page<'_> {
             return false;
         }
         let (skipped, wanted) = chunk.split_at(self.position);
-        self.after.get_or_insert_with(|| {
-            let skipped = codec::messages::<&[u8]>(skipped).map_while(Result::ok);
-            skipped.fold(chunk.after, |head, record| head.next(&Record::digest(self.topic, record)))
-        });
+        self.after.get_or_insert_with(|| head_after(self.topic, chunk.after, skipped));
         let mut rest = wanted;
         while let Ok((record, unread)) = codec::decode_first::<&[u8]>(rest) {
             let is_first = self.records.is_empty() && rest.len() == wanted.len();

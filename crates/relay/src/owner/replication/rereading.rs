@@ -1,7 +1,7 @@
 //! Reading stored records again, one by one, for devices and peers that ask to have them signed for.
 //!
-//! The store finds the head before a record by hashing from the start of its chunk. A backlog asks for nearly every
-//! record of a chunk in turn, and would pay that for each.
+//! The store finds and walks a whole chunk for each read. A backlog asks for nearly every record of a chunk in turn,
+//! and would pay that for each.
 
 use tessellate_wire::Topic;
 use tessellate_wire::log::{LogId, Run};
