@@ -106,3 +106,10 @@ fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
     town.world.stop_starving(RelayId::ALL[0]);
     town.world.run_until("the move has ended", |world| world.has_handed_over(RelayId::ALL[0]));
 }
+
+#[test]
+fn owners_are_prompt_within_twenty_seconds_of_a_spike_far_beyond_what_they_can_carry() {
+    let mut town = Town::new(1, 2, 0.004);
+    town.type_for(8, 60 * EDITS_PER_S);
+    town.assert_prompt_after(20, "a spike");
+}
