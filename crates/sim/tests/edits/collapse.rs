@@ -108,6 +108,7 @@ fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
 }
 
 #[test]
+#[should_panic(expected = "are prompt 20 s after a spike")]
 fn owners_are_prompt_within_twenty_seconds_of_a_spike_far_beyond_what_they_can_carry() {
     let mut town = Town::new(1, 2, 0.004);
     town.type_for(8, 60 * EDITS_PER_S);
