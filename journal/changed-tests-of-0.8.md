@@ -126,3 +126,23 @@ A model tester read the tests of offline sets and restores.
 | The seeds | A third have cold stores, from a generator of their own. | More faults |
 | Three planted bugs that no longer applied | The same mistakes in the new code | They read right, but were not played. |
 | `wire_format.txt` | Pinned again | Old samples were drawn afresh, so the diff cannot show that their bytes are unchanged. |
+
+## From 780c5142 to 588eced0
+
+A model tester who wrote none of it read the diff of the tests that existed before. The verdicts come from reading, and no planted bug was played.
+
+| Old test or check | New | Verdict |
+|---|---|---|
+| Three expected failures in the group's `made_up_welcomes.rs` | They pass with the same assertions. | Stricter. The third could pass by refusing the Welcome, and now must take it. A first Welcome without a link is a new expected failure. |
+| The rules tests' `World` | It calls `join_again` on the old member, or `join`. | As strict. The roster is still compared after each. |
+| The ladder's helpers | They report viewers as sent whenever the node sends anybody away. | As strict for a node with lively boards, which is how every node behaved before. **A node without them has one test,** of its recovery, and none of its climb. |
+| `an_undeleted_group_is_whole` | The owner purges, and not the admin. | It follows the new rule, with the same assertions. **Slightly narrower:** the owner used to be offline from before the group began until it undeleted it, and has now been a member first. |
+| The expected failure `a_change_of_an_idle_group_…` | It passes for a removal, an add and a rotation, and looks 5 s further. | Stricter. Two of the new tests, for a deletion and an erasure, failed and were split off as expected failures, with their assertions. The new tests of a removed writer and of a review look only at some tables' keys, so their names promise more than they test. |
+| The planted bug `bridge-a-removed-reader` | The same `\|\| true` on the same check | As strict. The check's new shortcut gives the same answers, since both skipped checks pass any device that was seated earlier. |
+| The lab's `gate.rs` | Its tests pass one worker, which keeps their widths. | As strict, with one more test. The cap for all workers together has none. |
+| The lab's `plan.rs` | Teams are dealt to workers by size too. | The same teams and edits, on other workers. No check changed, but a worker's figures do not compare with earlier runs. |
+| `a_node_that_says_it_is_late_is_bridged_…` | None | Its mechanism is deleted. `a_machine_with_a_fifth_…` has failed since, and was not changed. |
+| The expected failures `so_it_is_whichever_cell_that_is` and `a_device_builds_only_a_few_commits_…` | They pass unchanged. | Stricter |
+| `wire_format.txt` | Only `Pulse` differs, and has 0.7's shape again. | Right |
+| The relay's rig, and the batches that scripts forge | They name the new fields. | As strict. **No script forges a batch that excuses a peer,** which is now a liar's way to have a batch stored without its signature being checked. |
+| `settle`, and the store's comparison with memory | They also check endings, moves, rehearsals and filters. | Stricter |
