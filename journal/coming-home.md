@@ -51,6 +51,7 @@ An eighth of the peak on rented machines then had 42,000 moves to a "nearer" rel
 | A relay named its smoothed round trips to the others | A device subtracts its own from them for a lower bound. Under load that ruled out its home without a dial. | It names the least, which it forgets by 0.1 ms a heartbeat. |
 
 Reviews now come after 16, 32, 64 s and so on, where their gaps grew fourfold. So a device is away after an overload for no longer than that lasted.
+One run of the same `workday` at 58caffb2 then had **nobody away after the warm-up, 3 of 22,492 at the end, and a seen p99 of 56 ms against 127.** Other changes had landed between the two, and the machine was less crowded.
 Two scripts in `dialling.rs` show the first two rows. The third has none, and no change has a figure of its own.
 
 Release 0.7 has the same timing by one ping. It has no door, so I presume that its devices' first race more often ended at home. I did not test that.
