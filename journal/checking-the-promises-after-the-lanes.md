@@ -1,7 +1,7 @@
 # Checking the promises after the lanes
 
 The relay's hot path was rebuilt between 780c5142 and 588eced0. A model tester who wrote none of it read those changes and played the shorter check on a release build of 588eced0.
-**It found no loss, leak, fork or wrong answer.** One edit in 685,000 waited too long, which is [not explained](#an-edit-that-waited-out-an-outage).
+**It found no loss, leak, fork or wrong answer.** In two runs, one edit [waited out an outage](#an-edit-that-waited-out-an-outage) although two relays were in reach, and that is open.
 The machine's load was about 200 on 32 cores, so no time here is a benchmark. Its verdicts on tests are with the [other changed tests](changed-tests-of-0.8.md#from-780c5142-to-588eced0).
 
 ## What was read
@@ -38,7 +38,15 @@ A command line of that age cannot found a group either, and says only that relay
 ## An edit that waited out an outage
 
 The lab reported `edit 3 of device 4 waited for a majority, with two relays in reach`, in the team `live/30` at seed 1. The edit was saved in the end.
-The run kept no history, so the cause is unknown. The shortened outages last 8.4 s, which leaves the check's 5 s for a failover as they are.
+That run kept no history. So both builds then played four such outages side by side: relays 0, 3 and 4 are killed for 8.4 s in every 17, at 2,000 edits a second and 1,200 changes a minute.
+
+| Build | Violations | Longest stall |
+|---|---|---|
+| 588eced0 | One of the same kind | 11.2 s |
+| Before the lanes | None | 12.2 s |
+
+In that one, **the device was at no relay for 9.5 s.** It had left relay 1 for relay 0 at 38.4 s, lost that at 40.5 s, and reached relay 2 only at 50.0 s, after the others were back. Relays 1 and 2 served its team all along.
+So the fault is probably in the device's dialling, and not in replication. Why it did not dial them is not traced, and one event against none does not show whether it is new.
 
 ## What was not played
 
