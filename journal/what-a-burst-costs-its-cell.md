@@ -72,7 +72,7 @@ What is left for it is [following an epoch by a slice](viewers-follow-slices.md)
 | Edits a second | 5,890 | 8,442 | 10,207 | 12,199 | 4,999 | 134 | 370 | 183 |
 
 It ended with 22,242 violations. Of their boards 30 were late, none was lost, and 6,255 could not be read in time. The build from before these changes ended alike, at 297 edits a second and with 22,169.
-Recalls and repeated batches took about 40% of the main thread, in `find_recalled` and `try_cover`. They find each record's chunk with a new iterator, and recalls wait in no queue. **That is not repaired.**
+Recalls and repeated batches took about 40% of the main thread, in `find_recalled` and `try_cover`. They find each record's chunk with a new iterator, and recalls wait in no queue. [A later change](recalls-wait-in-line.md) repairs part of that.
 
 ## Options that lost
 
