@@ -15,3 +15,4 @@ Now a device that is otherwise well served dials no better gateway or relay whil
 | The same with seed offsets 1 and 2 | 0 and 1 | 0 and 1 |
 
 The last reader finishes within 0.3 s of when it did before. The link keeps one time for all topics, so a page of one board ends the wait for another's.
+The one repeat that is left is no move: a reader that was not told of the crowd asked again after 3 s, just as its page arrived.
