@@ -8,9 +8,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Stage};
 use super::session::Session;
-use super::timers::{
-    CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, PAGE_AWAITED_FOR, SETTLE_IN, SLACK, STEP_WITHIN,
-};
+use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
 use super::{Link, TOKENS};
 use crate::agenda::jittered;
 use crate::{ConnectionId, Output};
@@ -285,11 +283,7 @@ impl Link {
                 let free_at = self.relays.free_at(relay, FIRST_REVIEW * 2);
                 return Some((free_at.max(self.token_at(TOKENS / 4, now)), relay));
             }
-            Condition::Ready => {
-                let asked_at = self.session.as_ref().and_then(|session| session.page_asked_at);
-                let calm_at = asked_at.map_or(self.calm_at, |at| self.calm_at.max(at + PAGE_AWAITED_FOR));
-                (calm_at.max(self.token_at(TOKENS / 4, now)), None)
-            }
+            Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
             _ => {
                 let overdue = self
                     .candidates

@@ -347,16 +347,6 @@ impl Link {
         (self.bulk_at, self.calm_at) = (Some(now), self.calm_at.max(now + CALM_AFTER));
     }
 
-    /// The relay owes a page. After a move it would serve that in vain, and the device would queue for it again.
-    pub fn await_page(&mut self, now: Time) {
-        self.session.iter_mut().for_each(|session| session.page_asked_at = Some(now));
-    }
-
-    /// A page has come, or has been refused.
-    pub fn end_wait_for_page(&mut self) {
-        self.session.iter_mut().for_each(|session| session.page_asked_at = None);
-    }
-
     /// A record took this long to be saved.
     pub fn note_saved(&mut self, took: Duration, now: Time) {
         self.saved_at = Some(now);

@@ -38,8 +38,6 @@ pub(super) struct Session {
     pub is_suspected: bool,
     /// When it last said that it has a queue.
     pub crowded_at: Option<Time>,
-    /// When a page was last asked for, unless one has come since.
-    pub page_asked_at: Option<Time>,
     /// The next pong decides whether that was because the relay is busy.
     pub was_slow: bool,
     /// Whether a subscription has been answered.
@@ -71,7 +69,6 @@ impl Session {
             wants_ping: false,
             is_suspected: false,
             crowded_at: None,
-            page_asked_at: None,
             was_slow: false,
             is_answered: false,
             was_used: false,
@@ -99,7 +96,7 @@ impl Session {
     pub fn note_restart(&mut self, now: Time) {
         let is_in_run = now - std::mem::replace(&mut self.restarted_at, now) < SETTLE_IN;
         self.restarts = if is_in_run { self.restarts.saturating_add(1) } else { 1 };
-        (self.crowded_at, self.page_asked_at) = (None, None);
+        self.crowded_at = None;
         if self.restarts > RESTARTS_BORNE {
             self.note_stuck(now);
         }

@@ -27,8 +27,6 @@ pub const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 /// After a move, or while bulk is in transit: the device may look for a nearer relay or gateway. After this long
 /// without trouble, a device that has been served ends its backoff.
 pub const CALM_AFTER: Duration = Duration::from_secs(3);
-/// A page that was asked for has not come: the device may look for a nearer relay or gateway all the same.
-pub const PAGE_AWAITED_FOR: Duration = Duration::from_secs(15);
 /// After a failover: being stuck counts against the new relay, which had a crowd to take in. Also the length of a
 /// visit, and the time in which a slow answer is half forgotten.
 pub const SETTLE_IN: Duration = Duration::from_secs(10);

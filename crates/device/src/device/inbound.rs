@@ -278,14 +278,10 @@ impl<S: Store, D: Document> Device<S, D> {
             // An honest relay that has more sends some of it.
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
             ToDevice::Page { topic: Topic::Board(id), runs, more } if !self.boards.contains_key(&id) => {
-                core.context.link.end_wait_for_page();
                 self.look_for_proof(id, &runs);
                 self.handle_peeked(id, &runs, more)
             }
-            ToDevice::Page { topic, runs, .. } => {
-                core.context.link.end_wait_for_page();
-                self.handle_page(topic, &runs)
-            }
+            ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
             ToDevice::Date(dated) => {
                 let context = &mut core.context;

@@ -59,9 +59,6 @@ impl Exchange {
     /// The request has just left, or the relay has just said that it will answer.
     pub fn await_answer<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
         self.is_asked = true;
-        if self.is_for_page {
-            context.link.await_page(context.clock.now);
-        }
         self.due = context.now()
             + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
         context.agenda.wake(topic, self.due);
@@ -84,9 +81,6 @@ impl Exchange {
     /// The relay refused, or its answer was of no use.
     pub fn retry_later<S: Store>(&mut self, context: &mut Context<S>, refusal: Option<&Refusal>) {
         self.is_asked = false;
-        if self.is_for_page {
-            context.link.end_wait_for_page();
-        }
         self.due = match refusal {
             Some(refusal) => self.put_off.add(context, refusal, self.failures),
             None => context.retry_time(None, self.failures),
