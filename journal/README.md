@@ -123,6 +123,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Reviewing the tests that were changed](reviewing-changed-tests.md)
 - [Why an old group cannot be rid of short blob ids](short-blob-ids-in-old-groups.md)
 - [Outcomes that are true](true-outcomes.md)
+- [Detaching a board](detaching-boards.md)
+- [Deleting an account](deleting-an-account.md)
 
 ## Failures
 
@@ -144,6 +146,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [The ladder: what a slow node gives up](the-ladder.md)
 - [Bridging stalls](bridging-stalls.md)
 - [Reactions that make less work than they save](cheap-reactions.md)
+- [Why devices were away on a calm day](coming-home.md)
+- [What a burst costs its cell](what-a-burst-costs-its-cell.md)
+- [Recalls wait in line](recalls-wait-in-line.md)
 
 ## Failures, before the chooser and flow control
 
@@ -176,6 +181,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Asking the relays for the newest federation](asking-for-the-newest-federation.md)
 - [A store far larger than memory](a-large-store.md)
 - [Fetching cold data on other threads](fetching-cold-data.md)
+- [Relieving a slow machine](relieving-a-slow-machine.md)
 
 ## Cost and latency
 
@@ -213,6 +219,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Cheaper edits](cheaper-edits.md)
 - [Leaner trunks, without leaving QUIC](leaner-trunks.md)
 - [An eighth of the peak, with bridges and the ladder](an-eighth-after-the-redesigns.md)
+- [The peers' side of an edit](the-peers-lane.md)
+- [Sieves in front of the index](sieves.md)
+- [Following an epoch](following-an-epoch.md)
+- [The whole peak on 0.8](the-whole-peak-on-0.8.md)
 
 ## The app and the package
 
@@ -234,6 +244,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Restores that name their originals](restores-that-name-their-originals.md)
 - [Changes to a shape that a restore takes off](changes-during-a-restore.md)
 - [Restores that take turns](restoring-in-turn.md)
+- [A device's work in proportion](work-in-proportion.md)
+- [Spaces in the app](spaces-in-the-app.md)
 
 ## Testing
 
@@ -270,6 +282,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Late or lost](late-or-lost.md)
 - [Where a run's time goes](where-a-runs-time-goes.md)
 - [The changed tests of 0.8](changed-tests-of-0.8.md)
+- [Checking the promises after the lanes](checking-the-promises-after-the-lanes.md)
 
 ## Trials with their code
 
