@@ -30,7 +30,7 @@ How many the door turned away as well was not counted.
 | A node that is prompt sends no more away | They would wait longer on the detour. |
 | Viewers leave by board, and devices without a lively board last | An edit takes the detour if either end has moved. A device that is signing in only asks the next node for everything again. |
 | A node that sent no viewers away has no hold, and counts no relapse | It does not owe its recovery to their absence. |
-| A node's strain must exceed the round trip to its nearest ready peer, up to 160 ms | It was 80 ms everywhere, which is less than any detour. |
+| A node's strain must exceed the round trip to its nearest ready peer, up to 160 ms | It was 80 ms everywhere, which is less than any detour. It [had to be eased](bugs/detour-keeps-a-starved-node-in.md) for nodes with few devices. |
 | A node whose requests wait tells its peers that it has little room | In the set-up of the whole peak, 27 of 160 nodes were slow at once although all were full. Peers that put off their requests looked idle. |
 
 [This patch](coming-home/switches.patch) has a switch for each but the last, and prints what a far device knows as it is first used.

@@ -79,6 +79,7 @@ pub struct Ladder {
     has_sent_viewers: bool,
     /// What the way round by the nearest ready relay adds to an edit.
     detour: Duration,
+    has_few_devices: bool,
 }
 
 impl Ladder {
@@ -148,6 +149,10 @@ impl Ladder {
         self.detour = detour.min(LONGEST_DETOUR);
     }
 
+    pub fn set_few_devices(&mut self, has_few_devices: bool) {
+        self.has_few_devices = has_few_devices;
+    }
+
     pub fn was_paused(&self) -> bool {
         self.last_queued > PAUSE
     }
@@ -186,7 +191,10 @@ impl Ladder {
         let room = others.map_or(0.0, |others| 1.0 - others.div_duration_f32(SLOW_WAIT));
         // The average would take seconds to show what is already certain.
         let own = if self.is_falling_behind && live >= TIPPING_WAIT { own.max(live) } else { own };
-        let is_outdone = live >= SLOW_WAIT && own >= SLOW_WAIT.max(2 * theirs).max(self.detour) && room > 0.0;
+        // A node that waits with few devices cannot keep up with its peers, which only the upper rungs mend.
+        let gains_by_detour = own >= self.detour || self.has_few_devices && self.strain >= self.detour;
+        let is_outdone =
+            live >= SLOW_WAIT && own >= SLOW_WAIT.max(2 * theirs) && gains_by_detour && room > 0.0;
         let is_starved = match self.rung {
             _ if others.is_none() => false,
             Rung::Starved => now - self.since < STARVED_FOR && self.strain >= SLOW_WAIT / 16,

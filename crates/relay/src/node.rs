@@ -549,6 +549,7 @@ impl<S: Store> Node<S> {
         let others = cx.peers.strain_of_two().filter(|_| !is_refuge);
         cx.ladder.set_requests_strain(requests_strain);
         cx.ladder.set_detour(cx.peers.nearest_ready().unwrap_or_default());
+        cx.ladder.set_few_devices(!self.gateway.has_devices_to_shed());
         cx.ladder.tick(now, others);
         audiences.cursor_stretch = cx.ladder.cursor_stretch();
         let (rung, strain) = (cx.ladder.rung(), cx.ladder.usual_strain());
