@@ -46,7 +46,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
         createBoard: ['text', 'owning'], createSpace: ['text', 'owning'], offboard: ['text', 'succeeding'], groupsAwaiting: ['id'],
         join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
         revokedWith: ['text', 'revoking'], nextRecoveryKey: ['text'], replaceRecoveryKey: ['text', 'text'], resumeRecovery: ['text'],
-        signOut: ['signingOut'], wrapRecoveryKey: ['bytes'],
+        signOut: ['signingOut'], wrapRecoveryKey: ['bytes'], deleteAccount: ['text'],
       }],
       [board, Object.getPrototypeOf(Board.prototype), {
         add: ['texts', 'role'], remove: ['text', 'removing'], setRole: ['text', 'role'], rename: ['text'], setName: ['text'],
