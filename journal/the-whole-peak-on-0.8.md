@@ -1,5 +1,8 @@
 # The whole peak on 0.8
 
+**At the whole peak the slowest 1% took 1.3 s on 126 cores, where 0.7 took 12 s on 147. Once a relay had died it took 8 to 24 s, and the relays were never calm again.** The targets are 100 ms and 75 cores.
+No board was found lost, and there were 2 violations against 34,627. The run was void, since the lab made 1% of edits over 115 ms late.
+
 ## The question
 
 0.8 has closed cells, standbys that bridge stalls, a ladder for slow nodes and a budget for handshakes, and none of these has run with more than four nodes a relay.
@@ -49,3 +52,44 @@ The run was void, since 1% of edits were made 300 ms late. These were poor machi
 - **The overload that fed itself is gone,** and main threads have more room. The peak was worse, and one run on other machines cannot say whether the build or the hosts did that.
 - **Devices are away for far too long.** Of 2,596 that one stall had moved, 1,792 were still away a minute later. Another 8,000 to 13,000 had moved to a relay that only seemed nearer, since distances were timed through queues.
 - The table cannot tell a node's lateness from that of the tunnels and the workers' own machines. So the next run also times [bare round trips](the-whole-peak-on-0.8/echo.py) between the same machines.
+
+## The whole
+
+Commit 2a9ade2a, in a profile-guided build, played `full/workday.toml` once with 60 calm seconds and seed 89, as [0.7 did](the-whole-peak-on-0.7.md). It had 160 four-core machines for nodes and 237 for 1,030,000 devices, and cost 482 core-hours.
+These were other machines than 0.7's, and processors differ by up to a factor of two. Hosts took a quarter of a core from the median node's machine, over one core from every tenth, and 2.6 from the worst. [The whole table](the-whole-peak-on-0.8/whole.md) is beside this entry.
+
+Waits are in ms above the links, as the median and the slowest 1%. A *bare round trip* is a UDP packet from a worker's machine to a random node's and back, between two programs that outrank all others. An edit within one region makes the same trip.
+
+| Phase | Limit | A bare round trip | Seen | Seen on 0.7 | Catch-up at p99 | Cores | Devices away | Dials a second |
+|---|---|---|---|---|---|---|---|---|
+| Half the load | 5 to 40 | 5, 140 | 26, 319 | 26, 375 | 2,023 | 94 | 12,600 | 18,700 |
+| The peak | 5 to 40 | 9, 260 | 51, 1,278 | 46, 12,100 | 3,637 | 126 | 67,600 | 22,300 |
+| A burst of changes | 5 to 40 | 10, 276 | 54, 1,630 | 55, 10,200 | 3,064 | 132 | 67,600 | 25,300 |
+| A relay is killed | 150 | 16, 2,085 | 153, 8,028 | 107, 30,000 | 12,190 | 127 | 272,000 | 53,700 |
+| It stays down | 85 | 15, 2,525 | 126, 11,928 | 99, 30,900 | 45,613 | 124 | 295,000 | 44,000 |
+| It returns to a storm | 85 | 24, 2,692 | 268, 12,911 | 193, 68,200 | 17,170 | 171 | 255,000 | 78,100 |
+| After the storm | 5 to 40 | 28, 1,665 | 299, 8,061 | | 12,255 | 168 | 277,000 | 77,000 |
+| Another goes silent | 245 | 34, 3,716 | 590, 23,593 | 299, never | 24,379 | 143 | 415,000 | 91,000 |
+| It resumes | 85 | 45, 3,894 | 901, 14,156 | | 14,156 | 179 | 437,000 | 110,000 |
+
+The limit for cores at the peak is 41, from the counted socket calls, packets and signatures. Of the 126, 80 computed, 42 sent and received, and 3 served the disk.
+The median main thread computed for 38% of the time, sent for 12% and waited for a processor for 15%. By the end it waited for 33%. A change took 5.7 s at p99 at the peak, against 55.
+Half of the workers were set up after 284 s, 90% after 296 and the last after 316. The killed relay's nodes caught up after 9, 32 and 73 s.
+
+One violation is a team of 2,000 in which a join timed out during set-up. The other is a reader that ended behind, on a board that a fresh device then read whole. Neither is traced.
+
+### Why the slowest were slowest
+
+- **These machines cannot show 100 ms.** A bare round trip already took 140 ms at p99 at half the load, and 260 at the peak. That is no excuse for the rest: the figure rises with our own traffic, since tunnels share the nodes' cores. Round trips that got no answer are not counted.
+- **At the peak, a few slow nodes set the tail.** Three of them had 53% of the slowest edits, and most of those waited at the author's node.
+- **After the kill, devices never settled.** A quarter were still away when all five relays had been up for a minute, and the median had grown sixfold. We infer a loop: a late node is left, each move dials a session and a standby, and handshakes and subscriptions make the next node late.
+  In the storm 23,000 devices moved each second, and nodes greeted 43,000 connections. The commonest reason was `Nearer`, which took 91,000 devices to a relay that was not theirs. The least of four round trips cured that on one machine, and not here.
+- **Three cells, 5, 8 and 16, had most of the slowest edits in the faults.** Some of cell 5's waited for over two minutes. All of them arrived, which those of 0.7's two cells did not.
+- **Cells are closed only while all is well.** At the peak a node had 41 trunks and sent 107 pulses a second, where 0.7 had 117 and 1,800. In the storm it had 95 trunks.
+
+### What stands in the way
+
+1. **Dials.** Even the calm peak has 22,000 a second, for 9,000 moves. On one calm machine 16,000 devices dial 470 times a second with hardly a move, so that shows without a cluster. Count dials by reason first, and give a device a budget for those that no failure forces.
+2. **`Nearer` should never leave the nearest relay that a device has known.** It may also be a device's way back from a far relay to the second nearest while its own is slow, which the table cannot tell apart.
+3. **`Stuck`, `Busy` and `Overdue` move devices while all relays are late,** which can only add work. They had moved 195,000 of those that were away at the end.
+4. **An edit costs 316 µs,** and half the cores needs 190. [The devices' side](the-lane.md) and [the peers'](the-peers-lane.md) say what is left.
