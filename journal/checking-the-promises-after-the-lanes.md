@@ -53,3 +53,5 @@ So the fault is probably in the device's dialling, and not in replication. Why i
 - A cold store on real processes. No run fetched anything, so only the seeds cover the rehearsals.
 - The PROXY header, browsers, nodes of 0.7 beside these, and a key that is worn out, which only a unit test reaches.
 - `workloads/operations.toml`. The audit's moves stood in for it.
+
+[This workload](checking-the-promises-after-the-lanes/outages.toml) plays the outage in which one device reached no relay.

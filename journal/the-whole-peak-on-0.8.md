@@ -56,7 +56,7 @@ The run was void, since 1% of edits were made 300 ms late. These were poor machi
 ## The whole
 
 Commit 2a9ade2a, in a profile-guided build, played `full/workday.toml` once with 60 calm seconds and seed 89, as [0.7 did](the-whole-peak-on-0.7.md). It had 160 four-core machines for nodes and 237 for 1,030,000 devices, and cost 482 core-hours.
-These were other machines than 0.7's, and processors differ by up to a factor of two. Hosts took a quarter of a core from the median node's machine, over one core from every tenth, and 2.6 from the worst. [The whole table](the-whole-peak-on-0.8/whole.md) is beside this entry.
+These were other machines than 0.7's, and processors differ by up to a factor of two. Hosts took a quarter of a core from the median node's machine, over one core from every tenth, and 2.6 from the worst. [The whole table](the-whole-peak-on-0.8/whole.md) and its report are beside this entry.
 
 Waits are in ms above the links, as the median and the slowest 1%. A *bare round trip* is a UDP packet from a worker's machine to a random node's and back, between two programs that outrank all others. An edit within one region makes the same trip.
 
@@ -84,7 +84,7 @@ One violation is a team of 2,000 in which a join timed out during set-up. The ot
 - **At the peak, a few slow nodes set the tail.** Three of them had 53% of the slowest edits, and most of those waited at the author's node.
 - **After the kill, devices never settled.** A quarter were still away when all five relays had been up for a minute, and the median had grown sixfold. We infer a loop: a late node is left, each move dials a session and a standby, and handshakes and subscriptions make the next node late.
   In the storm 23,000 devices moved each second, and nodes greeted 43,000 connections. The commonest reason was `Nearer`, which took 91,000 devices to a relay that was not theirs. The least of four round trips cured that on one machine, and not here.
-- **Three cells, 5, 8 and 16, had most of the slowest edits in the faults.** Some of cell 5's waited for over two minutes. All of them arrived, which those of 0.7's two cells did not.
+- **Three nodes, of cells 5, 8 and 16, had half of the slowest edits in the storm.** Some of cell 5's waited for over two minutes. They did arrive, which those of 0.7's two collapsed cells did not.
 - **Cells are closed only while all is well.** At the peak a node had 41 trunks and sent 107 pulses a second, where 0.7 had 117 and 1,800. In the storm it had 95 trunks.
 
 ### What stands in the way
