@@ -93,3 +93,16 @@ One violation is a team of 2,000 in which a join timed out during set-up. The ot
 2. **`Nearer` should never leave the nearest relay that a device has known.** It may also be a device's way back from a far relay to the second nearest while its own is slow, which the table cannot tell apart.
 3. **`Stuck`, `Busy` and `Overdue` move devices while all relays are late,** which can only add work. They had moved 195,000 of those that were away at the end.
 4. **An edit costs 316 µs,** and half the cores needs 190. [The devices' side](the-lane.md) and [the peers'](the-peers-lane.md) say what is left.
+
+## On one quiet machine
+
+`workday --time-scale 0.5` ran on 32 quiet cores, in turn with 0.7.0, with fresh seeds and plain release builds. No run was void or had a violation. [The manual](../docs/performance.md#a-working-day) repeats the figures for as long as they are current.
+
+| | 1bf4b821 | 2a9ade2a |
+|---|---|---|
+| Seen at p99, ms | 44, 62, 45 | 49, 54, 50 |
+| Saved at p99, ms | 58, 61, 58 | 73, 80, 74 |
+| µs an edit | 369, 355, 364 | 283, 278, 286 |
+| Memory, MiB | 2,638, 2,772, 2,587 | 3,344, 2,968, 3,125 |
+
+So [the calm tail of 130 ms](an-eighth-after-the-redesigns.md#on-one-quiet-machine) is gone, and an edit costs 22% less. Memory has grown by 18%, which is not traced.
