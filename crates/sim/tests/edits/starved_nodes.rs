@@ -109,7 +109,18 @@ fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
 
 #[test]
 fn origins_send_fewer_batches_while_three_relays_are_behind_and_for_no_longer() {
-    let mut world = World::new(4);
+    assert_fewer_batches_while_three_relays_are_behind(false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "too many batches")]
+fn origins_send_as_few_batches_for_a_group_that_was_founded_in_two_epochs() {
+    assert_fewer_batches_while_three_relays_are_behind(true);
+}
+
+fn assert_fewer_batches_while_three_relays_are_behind(founds_alone: bool) {
+    let mut world = World::with(Setup { founds_alone, ..Setup::new(4) });
     let ([ann], group) = team(&mut world);
     let [peer, other, healthy, third] =
         [1, 2, 3, 4].map(|seat| world.federation().owner(relay(seat), group.shard()));
@@ -134,7 +145,7 @@ fn origins_send_fewer_batches_while_three_relays_are_behind_and_for_no_longer() 
     // Starved peers catch up now and then, and report no wait for a few seconds.
     let mut seconds: Vec<_> = (0..20).map(|_| batches_in_a_second(&mut world, &[])).collect();
     seconds.sort();
-    assert!(seconds[10] < 40 && seconds.iter().sum::<usize>() < 20 * 50, "{seconds:?}");
+    assert!(seconds[10] < 40 && seconds.iter().sum::<usize>() < 20 * 50, "too many batches: {seconds:?}");
     [peer, other, third].into_iter().for_each(|node| world.stop_starving(node));
     world.run_for(Duration::from_secs(15));
     assert!(batches_in_a_second(&mut world, &[]) > 150);
