@@ -36,7 +36,7 @@ The map in memory moved from the package's core to the device's crate, where a p
 
 ## Results
 
-[The manual](../docs/web.md#working-on-the-package) has the figures, from a heavily loaded machine. A store of 4.5 GB starts in 0.3 to 0.6 s and about 110 MB. The time follows the number of boards and no longer their size: 10,000 boards take 0.5 to 1.2 s.
+[The manual](cut-from-the-manual/web.md#working-on-the-package) has the figures, from a heavily loaded machine. A store of 4.5 GB starts in 0.3 to 0.6 s and about 110 MB. The time follows the number of boards and no longer their size: 10,000 boards take 0.5 to 1.2 s.
 Salvaging in parts of 200 MB took 48 s for 3 GB in Node.js while each part listed all keys, and then 37 s for 4.5 GB. The old commit was not measured again with this benchmark.
 
 ## What is left

@@ -47,7 +47,7 @@ A deleter that has not loaded the picture says so in the same update, and fetche
   With a text of 30 letters in every third shape, 1,000 shapes take 0.57 MB and 0.3 s of CPU time, and 10,000 take 5.9 MB and 2.7 s. Making them took 0.38 and 3.8 MB. That is one run in Node.js on a loaded machine.
 - An erased shape leaves its id in the document twice, where it left it once.
 - Someone's Undo that crosses a deletion and its Undo stands only if their page is still open when the copies arrive. Deleted words are remembered for 90 days, as before.
-- [The manual](../docs/app.md#deleting-and-undoing) lists what stays when the deleter leaves too early. No other device can tell whether that deleter has undone its deletion offline.
+- [The manual](../web/app/README.md#deleting-and-undoing) lists what stays when the deleter leaves too early. No other device can tell whether that deleter has undone its deletion offline.
 
 ## What it deleted
 

@@ -27,11 +27,25 @@ The provider also stops Yjs from tidying formats after any update is applied, si
 
 If two users are heard with one client id, the second is shown under a spare id.
 
+**`synced`.** `synced`, `sync`. The document has every edit that was saved when the device connected, as far as relays are in reach. It is false again while the device has known for 2.5 s that it lacks later ones, as on a slow line.
+
+Edits made after `disconnect()` stay in the document, as `saving`, until `connect()`. So does an update from elsewhere that builds on something that the document lacks.
+
+A former member's copy is never rebuilt, so it shows even discarded edits until `board.clear()`. That call rejects with `refused-work` until the refused work on all the boards of the group is discarded.
+
+A copy of a document counts as that too if the app has altered one of its objects in place, without setting it again.
+
+An edit that takes one `clientID` past 2^31 insertions, in one transaction or before the document had a provider.
+
+Yjs itself encodes a `Date`, or an object of any other class, as a plain object with its own keys.
+
 ## Attachments
 
 A file that shrinks meanwhile is refused.
 
 If no provider has the board open, the device syncs the board first to learn that.
+
+A stream cannot be read twice, so adding one rejects if the tab that runs the device closes meanwhile.
 
 ## Starting and ending a device
 
@@ -50,15 +64,27 @@ These codes concern starting and ending:
 | `unsaved` | Signing out would lose edits or attachments, refused ones included, or a waiting change. Pass `{ discardUnsaved: true }` to go ahead. From `close()`, it means that edits were lost. |
 | `signed-out`, `storage-cleared`, `closed` | The client has ended and rejects every call. If the device is gone, it also emits `stopped`. |
 
+In Node.js no file holds what `signOut()`, `board.clear()` or `confirmRecoveryKeyKept()` has erased, once the call has resolved.
+
+If there is no room for a second copy, or a frozen tab has the store open, they erase, reject, and leave the files to a later start. Signing out beside a frozen tab leaves the files to the browser.
+
 ## Encrypting the store
 
 An `open()` that is refused, as with `has-device`, gives it no key.
+
+If the browser has no room for the rewrite, or the store cannot be shredded, the device opens, the client emits `error`, and a later start finishes the job.
 
 ## Tabs, storage and trust
 
 That needs nothing from the app's server, since each tab loads a worker before it opens, and keeps that worker's files for the next.
 
 - The worker reads a board or an attachment from the store when it is needed. It keeps in memory each group's keys and roster, the unsent edits, and a few small rows for each board.
+
+Calls that were in flight go on there, and take effect once. One whose change ended so long ago that the device has dropped its outcome rejects, and says so.
+
+If a download does not fit in the browser's storage, `attachment(id)` rejects, and the device drops its downloads and starts again.
+
+The device goes on sending, new edits stay `saving` until they are saved, and changes wait for room.
 
 ## Working on the package
 
@@ -93,7 +119,34 @@ These are five runs each, on the same machine under a load of 55 to 130. The mem
 | 4.5 GB, in 1,500 boards | 0.45 s (0.43 to 0.61), 102 MB | 0.28 s (0.26 to 0.38), 117 MB |
 | 300 MB, in 10,000 boards | 0.94 s (0.54 to 1.17), 95 MB | 0.81 s (0.72 to 1.02), 112 MB |
 
+`web/scripts/bench size edit board join file rosters store rival proportion` measures the package. The core is 6.2 MB uncompressed.
+
+On a new device, reading 2,000 small boards takes 9.7 s, and a return visit takes 0.44 s until their list. [Hocuspocus](../work-in-proportion.md#beside-hocuspocus), which encrypts nothing, takes 1.2 and 0.08.
+
+The other figures are of earlier releases, in Chromium 156 with five relays on loopback, on a 32-core AMD EPYC virtual machine. The first five are of commit db87ed3 on a quiet machine, and the rest were taken on a busy one.
+
+| What | Target | Result |
+|---|---|---|
+| An edit, inside the call | 1 ms | Median 0.3 ms, p99 1.4 |
+| A new member syncs 10,000 shapes (3.9 MB) | 1 s | 0.76 s |
+| Start the device and open them from disk | 1 s | 0.33 s |
+| Start the device and join 2,000 members, having been added | 1 s | 0.39 s |
+| Join them by invite link | 1 s | 0.62 s, and 1.9 for a third of the joins |
+| A removal from 2,000 members, just after a start | 0.5 s | 1.1 s, and 5.0 in Node.js |
+| Memory to upload or download 1,000 MB | 150 MB | Up to 224 MB |
+| `open()` on a store of up to 4.5 GB or 10,000 boards | 1 s, 150 MB | Up to 0.81 s and 117 MB |
+
 ## Client ids
 
 Yjs gives a subdocument its parent's id, so a provider gives its document's subdocuments ids of their own, and also its document if that is one.
 It also replaces a `clientID` below 2^22, whose values could lose to a restore, and one that has inserted 2^30 letters and values.
+
+## Node.js
+
+Mark the package as external, or pass `workerUrl: import.meta.resolve('tessellate-sync/worker')` to `open()`, `salvage()` and `erase()`.
+
+In Node.js a document shows another member's edit only once the store has it, so a kill loses none of those. Own edits are safe from the state `local` on.
+
+## Members, invites and attachments
+
+That includes files that any tab is still adding. It rejects with `unsaved` while a document in any tab holds edits that cannot be sent, as after `disconnect()`.
