@@ -9,6 +9,14 @@ Apps are told once every relay in touch has learnt the epoch, or after 2 s. One 
 
 The [audit's rule](../../audit/promises.md) is stricter, and counts a read at a silent or overloaded relay as a failure.
 
+**The removed device, with honest relays.** For a week it can fetch again the records that it was sent as a member. Otherwise a relay stops serving it on getting the proposal, and the commit waits up to 2 s for every relay in touch to have done so. A relay that comes back asks its peers before it serves the group.
+
+**Not covered.** The sender and the removed device are both at relays that have not learnt the epoch. They are cut off, or have handled no word of the removal for 2 s. Apps show *cut off* if their relay knows that it is, and the remover sees which relays have yet to enforce the removal.
+
+A query of the group's members can show the removal sooner.
+
+A relay that has just fallen silent counts as in touch for 2.4 s. For a late or busy relay that grows by twice its lag, and it lasts until three relays have the epoch on disk, to 10 s at most.
+
 ## What cannot hold
 
 Each row says why no design that keeps the other promises could close it, or else which part is a choice or has not been built.
@@ -41,6 +49,15 @@ Each row says why no design that keeps the other promises could close it, or els
 
 **One object among millions leaves a bucket, and nobody reads it.** A bucket reports no loss, so only a listing of all its objects shows one. The hours are a choice, since a node rests ten times as long as a listing took, up to six hours. They are a [known issue](../../docs/known-issues.md#wrong-answers).
 
+**Each of an edit's two signers is out of reach, turns records away, lies or has lost its disk, and no witness has a whole copy. Or the device's own relay falsely calls them out of reach.** With one signer faulty and the other unheard since its author's removal, a copy does not help.
+
+**A device takes a seat or skips to a checkpoint, and before it has fetched the epochs that two relays have missed, only those two are in reach.** Its edits wait, or members that lack their epoch read them only when a third relay is back. A Welcome or a checkpoint does not carry those epochs.
+
+**An app asks for an attachment whose author never uploads it, or by a made-up id that could be real.** The call waits until the app gives up. It waits, and does not fail.
+
+**A relay names records to a sync and goes down, and a second is down too.** That sync waits until one of them is back, or the board is opened again. The wait, which is a known issue.
+
+**One object among millions leaves a bucket, and nobody reads it.** The node finds out at its next comparison, which can be hours away. The other relays have the object meanwhile. The wait of up to six hours, which is a known issue.
 
 ## Agreement between relays
 
@@ -58,6 +75,11 @@ Each row says why no design that keeps the other promises could close it, or els
 
 **Most relays in reach have the wrong date.** Nothing else can say that it is wrong.
 
+**A relay reboots, and no other is in touch.** It passes on no edits until one is. It stays silent, and uses no such counter.
+
+**A device skips to a Welcome by a committer that it never knew, and gets no key that leads to its last one.** It stays on probation, and its edits wait, until a member that holds its last key is online. Waiting, and not trusting the relays.
+
+**Most relays in reach have the wrong date.** Links, tokens and key packages expire by it. A node that has heard no majority admits devices by its own clock.
 
 ## Removals and revocations
 
@@ -96,6 +118,7 @@ Each row says why no design that keeps the other promises could close it, or els
 
 **A device is lost whose last key update is so old that it left no [standby package](../../docs/group-rules.md#a-devices-secrets).** It may yet return, and only those epochs lead it to the newest key. Its published package would also let in a thief whom the update shut out. Keeping them is a choice, since a member could also add the device again.
 
+**A device's store is copied.** The thief reads the whole board. The next key rotation in a group shuts out one who only listens, and nothing undoes that. Until the device is revoked, the thief can ask for new keys, and reads its groups of one and those that it first joins. Encrypting the store is not the default.
 
 ## Writers and snapshots
 
@@ -107,3 +130,58 @@ Each row says why no design that keeps the other promises could close it, or els
 
 **A board's other writing users never connect.** Relays cannot tell a right snapshot from a wrong one. To trim on one user's word would let it destroy the saved edits that the absent writers are owed. Refusing further edits is a choice, since relays could keep the old ones outside the quota, and it is a [known issue](../../docs/known-issues.md#disk-and-memory).
 
+## Threat model
+
+In a snapshot or a version, each Yjs client's content is compressed apart, so no size shows whether two authors' texts are alike.
+
+## What holds
+
+**Synced.** If fewer sound ones answered, it has every saved edit that a majority held, and can lack one whose signers were both missing. If one has named records to this sync that the device has yet to get, also a relay that has them, or else the other four. If an edit waits for a large one whose content they lack, also a relay that has it, or else all five.
+
+**Wrong snapshots can be undone.** For the other members, sound writers from before the snapshot: two users, or the board's only one, or one and a later writer if the mended board lacks nothing that the wrong one shows.
+
+**Detach.** A space names a detached board's group only by a certified epoch, once that group has saved the board with the attachments and versions that the admin may read.
+
+**No majority.** A device needs its epoch's key, in a group that has seated its founder's recovery key. A relay that has rebooted needs one other in touch. So does one that may have missed records before an add, for the newcomer's first reading of a board, and one that has missed the end of the add.
+
+**Catching up.** After a mere reboot, one of several may stay silent. A node that has turned away a board's edits for lack of space does not call that board complete, even after a restart.
+
+**Recovery.** A device that it starts reads every saved edit with nobody else online, even after an old backup has been opened. A vault gives the key to nobody who lacks its secret. No unfinished replacement of the key disowns a device whose recovery has ended. Three relays, and for a member that release 0.7 added, one visit with this release. After an unfinished replacement it takes as many as that does.
+
+**A group's owner.** An admin can still erase what is on a board, delete its versions or freeze it by a false detach, and with changed code fill the group's seats, or leave the owner without keys.
+
+**Copies.** A copy that a key rotation has left behind gets new keys, even if its twin has used up their allowance of changes. It reads the edits between once any member, the twin included, has been online. Three relays.
+
+**Churn.** A viewer or an editor makes at most 60 changes at once, 6 more to get keys back, 6 more to seat devices that its recovery key has started, and then one every 10 s. Its backlog holds up nobody else.
+
+**A long absence.** A copy that a key rotation has left behind sends nothing before a member is online, unless it knew the checkpoint's committer.
+
+## A removed writer's edits
+
+A board is not synced while one of them may yet turn out to be saved, unless both its signers are missing.
+
+Members that saw one live show it until a writer publishes it again or they drop it, normally within 6 s.
+
+If their author is added again, they [may appear minutes late](../bugs/pending-edit-appears-at-a-second-removal.md), on all boards alike.
+
+## What a newcomer can read
+
+**While a link is open: also 1 s after the last of a run of deletions, unless a snapshot is unconfirmed. A small board has 180 of these in hand, and gains one every 10 s.** The device that made them.
+
+Content that Yjs deletes as it merges counts as deleted too: the loser of two simultaneous values under one key, and whatever is put into a type while another member deletes that.
+
+If another writer's snapshot has raced the renewal and lacks a deletion, writers decline to confirm it, and the share waits for a further renewal that includes it.
+
+The add of an editor or a viewer commits meanwhile, and relays keep each board from the user until it is ready. If the device stops before the add has ended, the remaining boards wait until it or another admin is online.
+
+Such an add also ends if the device lacks a key that a reset has skipped, and the board then follows that key.
+
+A new link, the add of an admin, and any add without the feature `teams` commit only after their renewals, and are refused if a removal must overtake them.
+
+A share waits up to 3 s for another writer to confirm its snapshot if another has raced it, or if the group is under rules before version 6.
+
+While a link is open, an admin presents its renewals, so those need no confirmation. The same goes for a removed attachment.
+
+Whatever a lying relay or another member gives it, since it has the keys of all earlier epochs. That includes old records that a liar puts in its log again, until a snapshot covers them.
+
+Members lose nothing by a renewal. They and their later devices can read the covered records until relays erase them, and a device's store may hold deleted content for longer.
