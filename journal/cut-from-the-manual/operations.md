@@ -24,6 +24,14 @@ Each refills steadily, and raising one gives every user the difference.
 
 A loaded node sends batches at two or three times this.
 
+**`disk.cache_mib`.** 32. Memory for the store's index, whose filters take up to half as much again. Raise it if the store is much larger than the machine's memory.
+
+**`tuning.turn_us`.** 2500. About the time between the turns of a node at work. It doubles while turns take over 55% of the time, and is at most 1000 while work waits. Each millisecond more saves CPU, and delays seeing an edit by up to two.
+
+**`device_requests_per_s`, `device_bytes_per_s`.** 2,000, 16 MiB. For each connection. Resuming an upload has a second budget of bytes.
+
+A node does not start with a rate of 0. Quotas count at each node separately, and only tokens limit the number of users.
+
 ## Keep attachments in a bucket
 
 A running node tries again every five minutes, and reports versioning in `status`, its log and an alert.
@@ -32,6 +40,8 @@ Each relay keeps its objects under a name of its own, and erases none of a group
 
 With `file://`, make `FOLDER` yourself, inside the volume, and add the volume to the unit's `ReadWritePaths`. While it is missing, nodes take the volume to be away, and their logs name it. They refill one that is empty.
 It cannot be the mount point itself, which stays when the volume is away. Nodes store nothing in a mounted one, and `node --check` refuses it.
+
+A running node raises an alert if versioning is turned on later.
 
 ## Watch your relay
 
@@ -46,11 +56,21 @@ A [starved](../../docs/failures.md#a-slow-node-steps-back) node must also have a
 
 A node that hears no other relay still passes edits on between its own.
 
+They call each node on its UDP port, and both ends prove your key.
+
+A node that is only a gateway has no shards, so its readiness says nothing of other relays.
+
+**`tessellate_flush_wait_seconds`, `tessellate_index_runs`.** How long the store has now been flushing, normally a few seconds at most, and how many runs its index has, normally under 16.
+
+**`tessellate_retained_bytes`.** What trims have dropped and the node still keeps outside quotas. At `keep_trimmed_bytes`, trims give a group its space back only after a day, or when it is full.
+
 ## Restart or upgrade
 
 A full disk or a failed bucket does not hold up the restart that gives a node new settings.
 
 To upgrade, install the new program on every machine, and restart. 
+
+A node keeps its process id, and starts whatever program is now installed under its name. It refuses if that program's `node --check` rejects its files or its bucket, or if it could not listen at a new address.
 
 ## Turn on a feature
 
@@ -62,6 +82,16 @@ The change spreads like a map, and no node restarts. A node that lacks a feature
 
 Shards [move](../../docs/consensus.md#moving-a-shard) a few at a time, with no restart, and their old owner keeps them until the new one has their records and votes. Other relays serve those few meanwhile.
 
+It prints its steps, which is all that `--dry-run` does. It refuses a role or a `browser_url` for which a node has no listener.
+
+Before each move it waits until your nodes have finished the last one and three other relays are ready.
+
+**A machine is lost.** Take its node off the list, and pass `--gone N`. Its shards are refilled from the other relays. That counts as a lost disk, so nothing does it by itself. Shards that had yet to move to it stay where they are.
+
+**Your nodes are not running.** `add-node`, `drain-node`, `replace-node` and `rebalance` each sign one change, which spreads from the file of any node. Like `move-shards`, they take `--unchecked`, or `--ask NODE_TOML` for a node that gives up shards.
+
+**A move does not end.** It waits for both nodes and three other relays, and the commands sign no further map meanwhile. With `--unchecked` they plan anew from where the shards are. If the node that gives up the next ones does not answer, all move at once, as they do from a node that an unchecked command drops.
+
 ## Rotate a key, or replace an operator
 
 The change spreads like a map. A proposal carries that relay's map, so `endorse` and `amend` refuse one from before a change of its nodes. To find out, `amend` asks the relays for their newest file, at their addresses for devices. It refuses if fewer than two answer, unless you pass `--unchecked`. Nodes of release 0.6 do not tell, so while any are left, run it on the file of the relay whose key changes. Once your new key has three endorsements, the commands sign no map of yours until it is in force, unless you pass `--unchecked`. So `merge` the change into your own file before your next map.
@@ -69,3 +99,13 @@ An old node that is given the newcomer's key exits too, once it has handed over 
 
 `endorse` asks your nodes for the newest file, and refuses if none answers. With `safeguards` on, most of your nodes and three other relays must note the endorsement, and three other relays must answer that their operators have endorsed no rival. A new node copies those notes from the other relays before its answer counts.
 `--unchecked` skips all that, as it must if two relays are gone.
+
+## Relieve a slow machine
+
+Leave this running where you keep the keys. It moves shards off an owner that has been slow for three quarters of the last two minutes, or of `--after SECONDS`, and prints each move.
+
+A node is slow while its work waits 50 ms, it sends devices away, or its syncs take a second.
+
+The shards go to an owner whose work has mostly waited under 20 ms, that has room on its disk, and that has between one and one and a half even shares.
+
+Nothing moves while another move or `apply` is under way, one of your nodes is silent, or most of your owners are slow.
