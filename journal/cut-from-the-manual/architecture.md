@@ -18,3 +18,9 @@ Batches and fsyncs wait for a *beat*,
   which comes every few milliseconds.
 
 The owner is made of parts that each own their state, such as copies and pulls, and that return what should be appended. `Logs` appends it, and retention, directories and delivery act on what that returns.
+
+The disk, TLS handshakes, MLS validation and lookups in directories each have threads of their own, and helper threads serve devices' sockets when a turn has many.
+
+A quiet node acts at once, and one that is short of time only every 5 ms.
+
+Only the nearest peer sends its receipt at once, since that one makes the edits saved. The others' receipts ride with their next batch, and a busy origin needs none from the farthest two.
