@@ -6,6 +6,8 @@ These reasons and details left [the page](../../docs/device.md), or were reworde
 
 It leaves boards' content and blobs' chunks on the disk.
 
+A value that does not open counts as damaged.
+
 ## An edit
 
 After a restart, new edits wait until the earlier ones are saved, since a relay could otherwise pass on only the later ones, which nobody could merge.
@@ -13,6 +15,8 @@ After a restart, new edits wait until the earlier ones are saved, since a relay 
 The device keeps refused edits and attachments, and counts them in the board's status, until the app discards them or they have gone out after all. Attachments do so as soon as it may write again.
 The copy from before a rebuild stays in the store, and in the export, until the board has been read again. A device that can no longer read the board goes back to that copy.
 The SDK rebuilds an open board under a new client at half of that.
+
+The device also refuses an update that other members would skip, such as one that is nested too deeply or takes a Yjs client's clock past 2^31.
 
 ## Blobs and attachments
 
@@ -76,6 +80,14 @@ After a hint it asks its own relay at once, or within 8 s in a space that is alw
 
 None of this starts while a board that the app has just opened is catching up, for up to 3 s.
 
+A group's first board always has a subscription, which also brings the group's epochs.
+
+Small ones get up to 64 places, for as long as that makes none of the readings slower.
+
 ## Limits
 
 - A board gets no snapshot while a large edit that was sent as a blob is pending, until relays have shown that a majority did not hold it before its author's removal. That can take all five.
+
+## Driving it
+
+A driver with many waiting calls asks again only about the topics in `Device::attended`. One with threads can load a large board apart from the device, with `begin_preloading`.

@@ -11,7 +11,7 @@ These are the main messages. The files that are named, in `crates/wire/src`, def
 | `Hello`, after the relay's `Challenge` | `Goodbye` if it refuses | Opens a [session](../../docs/protocol.md#sessions). |
 | `Ping` | `Pong` | Learns which relays are in reach, and which are busy. |
 | | `Elsewhere` | Asks the device to leave a [slow node](../../docs/failures.md#overload). |
-| `StandBy`, `Hurry` | `Bridged` while the gateway in use is late, and `Unheard` if it stays silent | Parks a standby connection, or [fails over](../../docs/protocol.md#failover) to it. |
+| `StandBy`, `Hurry` | `Bridged` while the gateway in use is late, and `Unheard` if it stays silent | Parks a standby connection, or [fails over](../../docs/failures.md#failover) to it. |
 | `Submit` | `Saved`, then `Receipt` | [Saves](../../docs/protocol.md#saving) records. |
 | `Recall` | The same or `Lacks`, and `Recalled` for a blob | Asks for receipts without sending the records again. |
 | `Subscribe`, `Unsubscribe` | `Heads`, then each live record as `Run` or `Short`, or one `Changed` | Starts or ends the [reading](../../docs/protocol.md#reading) of a topic. |
@@ -52,6 +52,8 @@ It follows a lone write after 10 ms, so that TCP resends a lost write after abou
 A relay on Linux with glibc asks the kernel for each connection's losses, and chases 200 writes for each loss. After a chaser from the relay, a device chases up to eight writes of its own.
 A proxy that ends TCP in front of the relay hides the losses, and then nothing is chased.
 
+A broken frame or a flood of pings ends the connection, while a refused request only gets a reason.
+
 ## Records and logs
 
 A branch has its own copy of the records that the stories share. Only a story's end shows that its pages were true, so a branch that one peer is part of the way through takes no other peer's records.
@@ -81,10 +83,26 @@ A full fragment of a large edit counts as 512 bytes the first time.
 
 While two relays are out of touch, a newcomer is told which epochs they may lack, and fetches those.
 
+Nothing is forwarded if it is over 16 KiB, if nobody listens to the board at the origin, or if either node is short of time.
+
+From a viewer, a relay takes one only if the author may still write and has signed it, and only 2 MiB a month for each user and group.
+
+Where only one relay can store, no receipts come. A device then sends it up to 16 MiB of a board's edits every 2 s, so that readers there still see them.
+
+Two relays that have both missed epochs can still save edits, and readers need those epochs.
+
 ## Large edits
 
 An edit that is finished all the same is *contested*, since members that had not yet dropped it have merged it. They all then read the board afresh from its newest snapshot, as they do for [rivals](../../docs/device.md), and drop no fragments meanwhile.
 So the edit counts unless a snapshot has dropped it. An abandonment that lies only behind the whole edit, in the same log, contests nothing.
+
+Apps hear only of the whole edit, which is saved once all its fragments are. Readers get other edits behind it in the same log only after it.
+
+A snapshot carries the fragments of an unfinished edit, and they count against the group's quota there too. Members drop them in two cases:
+
+**The author has replaced the edit by a smaller one, at a full quota.** It says so in a record that takes the place of the remaining fragments.
+
+**The author may no longer write.** All five relays have fenced the board since, and the last fragment is under none of those fences. An author that has got its right back sends the edit anew.
 
 ## Reading
 
@@ -110,9 +128,21 @@ After a move to the standby connection, the user's directory and inbox go in the
 If a large live edit has been queued or arriving for 1 s, the device asks witnesses, whose answers overtake it.
 A call for a sync does not interrupt the round that an earlier call awaits. Its own round begins when that one ends.
 
+The device gives the remaining relays 0.7 s to answer, except those that are out of reach or whose owner of the board is down.
+
+A claim holds up the sync even if its relay then falls silent.
+
+The fourth may be one that confirms nothing, such as that of a relay whose disk is over a second behind.
+
+A board stops being synced and caught up once the device has known for 2.5 s of records that it lacks, from its own relay or from two witnesses. It is caught up again when it has merged them, and synced after a further round of witnesses.
+
 ## Reading again after a removal
 
 A peer takes such word only while the device is a member, and only for records that it holds by then.
+
+When a live reader leaves a board that has been in use in the last five minutes, the owner stores the heads that it has served, and tells its peers.
+
+The limit is 32 pages at the relay that it left, and 8 at each other.
 
 ## News
 
@@ -130,13 +160,41 @@ A node that is catching up says so in its answer.
 A socket write costs a relay more than everything else in a delivery, so messages share writes.
 Routine witnesses wait for the next write, and so do third receipts unless they are for a blob. An owner encodes a record once, and sends it once to each gateway.
 
+Answers go at once, and so do live records unless the socket has just had some.
+
 ## Presence
 
 A device sends its state whole, as a *base*, and later states as *patches* to that. A patch has no header. Its signature covers the base's digest, and so its author, board and epoch.
 A device sends a new base in each epoch, after 50 s, and when its patches have grown.
 Whoever gets a patch without its base asks the one that it came from: a reader its relay, that relay the origin, and the origin the author.
 
+A reader's bytes are bounded too, so in a crowd each cursor is shown less often.
+
+A relay keeps each device's newest base and patch in memory for a minute, up to 256 KiB a board from each origin.
+
 ## Repair
 
 A pull for a large blob asks for many pages at once, up to 14 MiB from each peer.
 A relay that holds an epoch without its Welcome, as when a device has carried it there, asks each peer that lists the group.
+
+## Limits on input
+
+**A new group's MLS state.** 2 KiB. The first epoch is invalid. One of over 4 KiB in all goes to the other relays only after it has been validated.
+
+**A peer's records.** 64 KiB each, or 1 MiB for a relay's own kinds, in a log that ends before position 2^40. They are not stored.
+
+**A group's boards.** 10,000, besides the first and the index. A device's edit to a new board is refused. Peers copy all that an origin took, so boards that are made at several relays at once can pass the limit.
+
+**A board's snapshots.** 8 that no other includes, 64 confirmed in 2 MiB, and 16 unconfirmed in 1 MiB. A confirmation is passed over, or the oldest unconfirmed one is forgotten. One that a peer tells of ousts one that it includes.
+
+**Large rows and directories.** 16 MiB read in a turn. Small notices may make a node rewrite 8 MiB of lists of snapshots a second. Further requests for the same group or user are told to retry, and notices are passed over.
+
+**An intent that a relay already has.** None while it is among the log's latest, where it is signed for again. It is stored on the terms of an edit, up to a 64th of the group's quota.
+
+**Intents and directories below the disk's reserve.** 8 MiB from devices at each node. Only intents of up to 1 KiB, such as removals, and records that are needed to revoke a device are taken.
+
+**A peer's intents, directories and invitations below the disk's reserve.** 32 MiB from each relay. They are copied when there is room again.
+
+**What waits for the trunk to a gateway.** 8 MiB. Its devices are told to ask again for records and directories. Welcomes and large pages of epochs wait.
+
+A gateway of another relay could name any user, so what comes through one is charged to separate allowances.

@@ -10,6 +10,10 @@ These reasons and details left [the page](../../docs/snapshots.md), or were rewo
 
    A snapshot may carry unmerged a removed writer's edit that names a blob. Its notice then says so, and it does not include one that has merged that edit.
 
+Large records count for more.
+
+Its own board and its unsent edits play no part. It compresses the result like a large edit, and uploads it as a blob. Once three relays have that, it posts a notice of the heads, the epoch, the relays' keys that it knew and the snapshots that it started from.
+
 ## Starting from a snapshot
 
 A relay that sees a snapshot confirmed therefore signs an *endorsement* of it, gets a second from a peer, and hands both out with the notices. Without those, it takes two relays in reach that call it confirmed.
@@ -22,6 +26,10 @@ Nothing gives those users the records back:
   Until one is confirmed, up to three replaced ones stay in force if a writer is among their users, so that it can check the later ones. They count against the quota, and a share frees them once half of that is used.
 - If a [new round](../../docs/snapshots.md#undoing-a-snapshot) leaves a snapshot behind without covering it, its users go on starting from it, and relays ask for a snapshot of that round which does.
 
+Such a reader takes it if its author is still an admin, or if two relays say that it is presented.
+
+Neither a later snapshot nor a new round gives those users the records back.
+
 ## Embargoes
 
    If one epoch has several such adds, each further admin waits 2 s for the first one's snapshots before it makes its own.
@@ -29,6 +37,12 @@ Nothing gives those users the records back:
    Once no lift has come for 3 s they also ask each admin that connects, and one at each epoch.
 
 If a liar has got round that, an embargo ends when every member is under one, since nobody could ever lift it.
+
+An admin begins to renew its boards when it is asked to add someone. With the feature `teams`, the add of an editor or a viewer waits for that only 150 ms longer than for its lookup, and then goes ahead under an *embargo*.
+
+It goes on waiting while the device has unsaved edits in the group, two relays are out of reach, or an admin has a device that may run release 0.7.
+
+An admin asks its relay before it promotes a member or adds it again, and lifts any embargo first.
 
 ## Serving a newcomer
 
@@ -45,9 +59,15 @@ A relay that lacks such a snapshot gives the newcomer nothing of that board from
 A device loads any snapshot whose mark is new to it, and takes those logs out of its cursor. Once a relay has erased them, it too names only the mark in heads, witnesses and fences.
 A retired log that turns out to go on is named again. Logs with records that are still waiting, and those of which a relay has told two stories, are not retired.
 
+Its notice then has one *mark* in their place: a head whose hash is that of the list. The list lies in the clear beside the snapshot's chunks, so that relays know what the notice covers.
+
 ## Auditing a snapshot
 
 One that finds a mistake, or cannot tell, is repeated after a minute, and then after four times as long each time.
+
+A device that has read the records under a confirmed snapshot *audits* it while the board is open. One of its signers does so when it next opens the board.
+
+The audit comes one to two minutes after the confirmation, or at once on a device that is catching up. Audits download 64 bytes a second on average, but are at most four hours apart while snapshots keep coming.
 
 ## Undoing a snapshot
 
@@ -55,3 +75,9 @@ One that finds a mistake, or cannot tell, is repeated after a minute, and then a
 
    The relay waits 30 s before it asks after a viewer's second objection, and about twice as long after each further one, but never for over half the time that the trims have left.
    A signer of the last snapshot visits another relay if no new round has come after four minutes, and at once if the objection is to an answer.
+
+A viewer's objection lapses if it loses its seat before that is answered.
+
+A later writer cannot compute it again, so it computes the board from its own start.
+
+It confirms the round if that keeps all which its own result shows, and takes back no edit that it has read.

@@ -14,11 +14,17 @@ A node whose disk falls behind takes no more records. Once another 256 MiB wait 
 
 Space is given back once about half of the table is dead, and after each reading back of the table, which measures what is dead. On a disk that is nearly down to twice its reserve, 8 MiB are enough. Heap files are emptied and deleted one by one, so that needs at most 43 MiB of room, and waits if the disk lacks it.
 
+A flush that has taken a minute shows in `operator status`, and raises an alert.
+
 ## Reading
 
 Requests, pages, batches and repair then wait while up to 64 other threads *fetch* what they are expected to read, those of edits first.
 
 While the disk has about a thousand reads to do for readers, further ones stay in the waiting room.
+
+The core reads the store on the main thread, where a filter for each file of the index spares it most of the sorted runs. A node counts how long reads wait for the disk, leaving out rare long waits, and while that is over 10 ms a second, its store is *cold*.
+
+Only Linux tells a node which reads have waited, so elsewhere a store never counts as cold.
 
 ## Faults
 
@@ -57,6 +63,12 @@ Retained data stays in its logs, so repair and moves copy it. A node that has co
 
 So trims take at most half of the room that quotas leave, and quotas bound what more the node keeps. It erases nothing else early: at its reserve, it rather sends edits to other relays than gives up what could undo a wrong snapshot.
 
+Trims within two hours of each other are erased together, a day after the last.
+
+A user who joined after a snapshot was proposed is a *newcomer* to it.
+
+A user's joining outlasts its devices, so a member's new device is no newcomer. A board on which a relay has been caught telling two stories has no such refusals.
+
 ## A group's quota
 
 It checks about 1,024 records for each quota's worth of bytes, which leaves the count off by about 3%. Until the group is full, the count also lags by up to 512 KiB.
@@ -70,6 +82,18 @@ It passes over boards with under 16 KiB of records and no blob, and pauses while
 The last two limits count from what the group held when it was found full, so they also work if an operator has lowered the quota far below that.
 One that is larger gets nothing, so there is still room for the edit that deletes its content.
 
+A relay counts in full what its own devices hand in.
+
+**Edits of under 8 KiB, from a device whose larger edits have not run out of room.** A sixteenth is kept for these, even if others' edits and snapshots have taken the group up to three quotas past.
+
+**Edits that delete or remove something, with those that wait ahead of them.** One and a half quotas, while three relays can store. Up to four quotas of the board's unconfirmed snapshots do not count. Deletions wait while the board's last snapshot awaits its trim, or is their author's and awaits its confirmation.
+
+**An admin's snapshot that an add or a link waits for.** As above, without the board's unconfirmed snapshots, of which up to four quotas do not count.
+
+The snapshot that a group has begun last does not count against its attachments and edits until its trim.
+
+The limits for snapshots count from what the group held when it was found full, so they also work after a quota is lowered. One snapshot or backlog may take two thirds of what is left under its limit.
+
 ## What grows with age
 
 | Each | Bytes at a relay | Why they stay |
@@ -77,8 +101,14 @@ One that is larger gets nothing, so there is still room for the edit that delete
 | Epoch | 70 | Newcomers need its key. |
 | User added and later removed | 2,500 | The invitation leads the user's later devices to the group, and spent key packages share a log with revocations. |
 | Revoked device or past writer | 100, or 230 if it had rotated | Newcomers fetch it with the roster, to judge old edits and keys. |
-| Crash of a node, for each board that it goes on serving | 210 | Relays keep the end of its old log, and compare it in repair. The snapshot lists it as [retired](../../docs/snapshots.md#retiring-logs), so devices are not told of it. |
+| Crash of a node, for each board that it goes on serving | 210 | Relays keep the end of its old log, and compare it in repair. The snapshot lists it as [retired](../../docs/snapshots.md#snapshots-and-trimming), so devices are not told of it. |
 | Snapshot or attachment that is freed | 82, or 50 if it has a short id | It must not be copied back from a peer. |
 | Purged board | 50 | It must not be copied back from a peer, or written anew. Members keep 16 bytes. |
 | Version that has ended | 115 | The same, and the snapshot lists its blob as released. |
 | Start of an app that then edits | 41 | The snapshot keeps the stream's position, so that repeats are dropped. |
+
+Until epochs and intents are dropped, a key rotation in a group of five takes about 2,900 bytes with its intent.
+
+## Storage
+
+**`store/log-0`, `store/log-1`.** The write-ahead log, in two files that are written over in turn. Each minute they are cut down to about what they have needed in it.
