@@ -29,6 +29,14 @@ Days later every member, and a new one, must have every saved edit, and every re
 
 `tests/edits/spaces/trash.rs` plays purges that cross edits, attachments and faults. At rest no honest relay may hold anything of a purged board, and no device may call another one purged. `PURGE_SEEDS=A..B` chooses its range.
 
+Attachments have a minute to go up or down. If a slow link needs more, they have its time for their bytes, a quarter more, and 15 s.
+
+In a third of the seeds each group has several boards, and every check applies to each board.
+
+Seeds stay within the tolerated faults, so a run with a liar loses no disk. Only `tests/beyond_bounds.rs` forks a group on purpose, and requires every device to report it and stop.
+
+A third begin with the release's own features off, and in some all five relays block a user.
+
 ## Scripts
 
 Calls that take a board accept a group's id for its first board, and `nth_board` names the others.
@@ -46,3 +54,19 @@ Scripts use `install`, `upgrade` and `turn_on`. A third of the seeds begin with 
 ## Blocked users
 
 At the end of an eighth of the seeds that have no liar, all five relays block a user. Its next edit must stay unsaved, and must be saved once three have unblocked it.
+
+## Checks
+
+**An owned group enters an epoch.** Its owner is still an admin unless it has given that up, and only the owner has brought it back.
+
+**A device takes its account for deleted, and all is at rest.** Its user has asked for that, and no honest relay has its directory or inbox.
+
+**A record is sent or merged.** No plaintext travels, no key from before a known removal is used, nor by a device that has asked for one, no relay that knew of a removal hands on a later record, and boards with the same edits are equal.
+
+**A snapshot is checked.** Unless a relay lies, writers that have the same inputs compute the same snapshot.
+
+**An object is deleted, or all is at rest.** Only its owner deletes it. Each record of a blob is on the disk or in the bucket, unless a fault has taken it from there.
+
+**The faults have ended.** Handshakes and traffic stay bounded.
+
+**All is at rest.** Two members have the same list of boards, and a last edit makes just its board unread.
