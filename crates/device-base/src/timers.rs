@@ -47,8 +47,14 @@ pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 /// An add or a link has waited in vain for a space's snapshots to be confirmed: it only presents the rest.
 pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
-/// A sharer that is earlier in an epoch's order has made no snapshot: the next makes its own.
+/// The first sharer of an epoch has made no snapshot that will do: the others ask their relays for the turn.
 pub const SHARERS_TURN: Duration = Duration::from_secs(2);
+/// An add has not committed, and so has no place among the sharers: its device asks all the same.
+pub const SHARERS_RANKED_WITHIN: Duration = Duration::from_secs(10);
+/// It asks again.
+pub const TURN_ASKED_EVERY: Duration = Duration::from_millis(500);
+/// It has asked in vain for one to two times this: it makes its snapshots without a turn, since the relay may be lying.
+pub const TURN_WITHIN: Duration = Duration::from_secs(30);
 /// After lifting a user's embargo: the device believes a relay that says that it still stands.
 pub const LIFT_AGAIN_AFTER: Duration = Duration::from_secs(60);
 /// A board that the app has opened has yet to catch up: closed boards are checked for news all the same.

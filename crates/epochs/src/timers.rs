@@ -64,5 +64,7 @@ pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
 pub const PAGES_BURST: Duration = Duration::from_secs(1);
 /// After a large epoch was sent to a subscriber: one that asks for it is sent it again.
 pub const UNDER_WAY: Duration = Duration::from_millis(2500);
+/// An admin's turn to renew boards may go to another. It doubles a few times.
+pub const RENEWED_WITHIN: Duration = Duration::from_secs(3);
 /// A group gets its next page, however busy the node is.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);

@@ -195,8 +195,10 @@ impl Renewing {
             return has_read_all && is_overdue && (is_presented || !snapshotting.is_busy());
         }
         // A fold may give way to a confirmation, or meet a removal or a trim.
-        let turn = context.embargoes.turn_to_renew(content.board);
-        if !snapshotting.is_busy() && context.is_due(topic, share.retry_at.max(turn)) {
+        if !snapshotting.is_busy()
+            && context.is_due(topic, share.retry_at)
+            && context.has_turn_to_renew(content.board)
+        {
             share.retry_at = now + doubled(SOON / 2, share.attempts / QUICK_ATTEMPTS);
             share.attempts = share.attempts.saturating_add(1);
             snapshotting.renew(true);

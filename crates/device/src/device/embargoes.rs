@@ -11,21 +11,20 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BoardId, BoardKey, GroupId, Map, StreamId, Time, Topic, UserId, encode};
 
 use super::Device;
+use super::renewers_turn::Turn;
 use crate::board::{records_renewed, renewed_since};
 use crate::context::Context;
 use crate::membership::{Host, OwedLifts, Unlifted};
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
 use crate::rows::{Rows, Table};
-use crate::timers::{LIFT_AGAIN_AFTER, SHARERS_TURN};
+use crate::timers::{LIFT_AGAIN_AFTER, SHARERS_RANKED_WITHIN, SHARERS_TURN};
 use crate::{Document, Store};
 
 /// Prepared boards that nobody waits for share a lift.
 const BOARDS_PER_LIFT: usize = 32;
 /// A liar could otherwise have the device open, and store, any number of made-up boards.
 const MAX_UNKNOWN_BOARDS: usize = 64;
-/// Sharers that are further down the order wait no longer.
-const LAST_TURN: u32 = 5;
 
 #[derive(Default)]
 pub(crate) struct Embargoes {
@@ -47,8 +46,7 @@ struct Lifting {
     unknown_boards: usize,
     /// Users that a relay has named before the device had the epochs that add them.
     named_early: BTreeSet<UserId>,
-    /// The device makes no snapshot before then, since another sharer's may do.
-    turn: Option<Time>,
+    turn: Option<Turn>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -79,8 +77,8 @@ impl Embargoes {
         self.by_group.get(&group).into_iter().flat_map(|lifting| &lifting.wanted).copied().collect()
     }
 
-    pub fn turn_to_renew(&self, board: BoardId) -> Time {
-        self.by_group.get(&board.group).and_then(|lifting| lifting.turn).unwrap_or_default()
+    pub(super) fn turn(&mut self, group: GroupId) -> Option<&mut Turn> {
+        self.by_group.get_mut(&group)?.turn.as_mut()
     }
 
     pub fn note_prepared(&mut self, board: BoardId) {
@@ -91,7 +89,8 @@ impl Embargoes {
 impl<S: Store> Context<S> {
     /// An add may go ahead under an embargo. With `has_rivals`, its commit will show whose turn it is to renew.
     pub(crate) fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool) {
-        let turn = self.now() + SHARERS_TURN * if has_rivals { LAST_TURN } else { 0 };
+        let turn =
+            if has_rivals { Turn::asked_for_in(SHARERS_RANKED_WITHIN, self.now()) } else { Turn::Needless };
         self.embargoes.by_group.entry(group).or_default().turn.get_or_insert(turn);
     }
 
@@ -101,10 +100,10 @@ impl<S: Store> Context<S> {
     }
 
     fn owe(&mut self, group: GroupId, wish: u64, owed: Owed, rank: u32) {
-        let turn = self.now() + SHARERS_TURN * rank.min(LAST_TURN);
+        let (now, wait) = (self.now(), SHARERS_TURN * rank.min(1));
         self.rows.put(Table::Unlifted.of(&(group, wish)), &owed);
         let lifting = self.embargoes.by_group.entry(group).or_default();
-        lifting.turn = Some(lifting.turn.map_or(turn, |earlier| earlier.min(turn)));
+        lifting.turn.get_or_insert(Turn::asked_for_in(wait, now)).hasten(now + wait);
         lifting.owed.insert(wish, owed);
         self.agenda.touch(Topic::Group(group));
         self.boards_being_shared(group).into_iter().for_each(|id| self.agenda.touch(Topic::Board(id)));
@@ -216,7 +215,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         let lifting = &context.embargoes.by_group[&group];
         if lifting.owed.is_empty() && lifting.named_early.is_empty() && !context.is_sharing_group(group) {
-            context.embargoes.by_group.remove(&group);
+            let turn = context.embargoes.by_group.remove(&group).and_then(|lifting| lifting.turn);
+            turn.into_iter().for_each(|turn| context.end_turn_to_renew(group, turn));
         }
     }
 

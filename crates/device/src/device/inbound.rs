@@ -352,6 +352,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 if let EpochReply::Embargo { user, stands: true, .. } = reply {
                     self.handle_lift_wanted(group.first_board(), user);
                 }
+                if reply == EpochReply::Renew {
+                    self.core.context.handle_turn_to_renew(group);
+                }
                 self.core.membership.handle_reply(&mut self.core.context, group, reply);
                 self.touch_group(group).into_iter().for_each(|id| self.rebuild_if_tainted(id));
             }

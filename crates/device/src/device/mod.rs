@@ -22,6 +22,7 @@ mod recovering;
 mod refreshes;
 mod refused;
 mod renewals;
+mod renewers_turn;
 pub(crate) mod spaces;
 mod tokens;
 mod turn;

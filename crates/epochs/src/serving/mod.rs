@@ -1,18 +1,20 @@
 //! What devices may ask of a group.
 
 mod release;
+mod renewer;
 mod scarce;
 mod under_way;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tessellate_group::Access;
+use tessellate_group::{Access, Role};
 use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_CARRIED_EPOCHS;
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
+use self::renewer::Renewer;
 use self::under_way::UnderWay;
 use super::busy::Group;
 use super::horizon::is_unseated;
@@ -48,6 +50,7 @@ pub struct Audience {
     /// Devices whose intents the unannounced epochs decide.
     authors: Set<DeviceId>,
     pub under_way: UnderWay,
+    renewer: Renewer,
 }
 
 struct Withheld {
@@ -76,6 +79,7 @@ impl Audience {
             askers: BTreeMap::new(),
             authors: Set::default(),
             under_way: UnderWay::default(),
+            renewer: Renewer::default(),
         }
     }
 
@@ -185,6 +189,15 @@ impl<H: Host> Group<'_, H> {
                 let (epoch, stands) = (self.slot() - 1, self.host.is_embargoed(self.id, user));
                 self.reply(session, EpochReply::Embargo { user, epoch, stands });
             }
+            EpochRequest::AskToRenew => {
+                let role = self.roster().and_then(|roster| roster.role(roster.user_of(caller.device)?));
+                if role == Some(Role::Admin)
+                    && self.busy.audience.renewer.ask(session, self.now, |it| self.host.is_connected(it))
+                {
+                    self.reply(session, EpochReply::Renew);
+                }
+            }
+            EpochRequest::EndRenewing => self.audience.renewer.end(session),
             EpochRequest::AskEnforced { epoch } => {
                 self.seat(caller, None)?;
                 self.audience.askers.insert(session, epoch);

@@ -410,6 +410,7 @@ impl Group {
             }
             EpochReply::Withheld(_)
             | EpochReply::Released(_)
+            | EpochReply::Renew
             | EpochReply::Denied(Denial::CatchingUp | Denial::Unknown) => {}
         }
     }

@@ -110,6 +110,10 @@ pub enum EpochRequest {
     AwaitRelease { epoch: u64 },
     /// Answered by [`EpochReply::Embargo`].
     AskEmbargo(UserId),
+    /// From an admin whose add needs a snapshot. Answered by [`EpochReply::Renew`], unless another is making one.
+    AskToRenew,
+    /// It needs no more.
+    EndRenewing,
 }
 
 /// From a relay to a device.
@@ -181,6 +185,8 @@ pub enum EpochReply {
         epoch: u64,
         stands: bool,
     },
+    /// It is the admin's turn to make the snapshots that its add needs.
+    Renew,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! An add commits without waiting for snapshots, and its user gets no board until that is free of deleted content.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tessellate_device::Code;
 use tessellate_device::membership::{Change, ChangeId, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::lift::Lift;
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
@@ -169,6 +169,68 @@ fn admins_that_add_at_once_share_a_few_snapshots() {
     changes.into_iter().for_each(|(admin, change)| _ = world.await_outcome(admin, change).unwrap());
     assert!((1..=3).contains(&snapshots.borrow().len()), "{} snapshots", snapshots.borrow().len());
     assert!(guests.into_iter().all(|guest| !has_read_secret(&mut world, guest, group)));
+}
+
+/// How many snapshots forty admins begin who add at once, while the requests that `is_held` names are lost for 15 s.
+fn snapshots_for_a_slow_burst(is_held: fn(&Request) -> bool) -> usize {
+    let mut world = world(3);
+    let (([ann], group), admins, guests) =
+        (team(&mut world), world.add_users::<40>(), world.add_users::<40>());
+    let users = admins.iter().map(|admin| world.user(*admin)).collect();
+    world.commit(ann, group, Change::Add { users, role: Role::Admin });
+    admins.iter().chain(&guests).for_each(|device| world.open(*device, group));
+    world.run_for(ms(10_000));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(2_000));
+    let (snapshots, is_slow) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(true)));
+    let (seen, holds) = (snapshots.clone(), is_slow.clone());
+    world.tamper(move |packet| {
+        let Message::ToRelay(ToRelay::Request(request)) = &packet.message else { return Fate::Deliver };
+        if let Request::Submit { topic: topic @ Topic::Blob(..), .. } = request {
+            seen.borrow_mut().insert(*topic);
+        }
+        if holds.get() && is_held(request) { Fate::Drop } else { Fate::Deliver }
+    });
+    let ask =
+        |(admin, guest): (&Dev, Dev)| (*admin, ask_to_add(&mut world, *admin, group, guest, Role::Editor));
+    let changes = Vec::from_iter(admins.iter().zip(guests).map(ask));
+    world.run_for(ms(15_000));
+    assert!(changes.iter().all(|(admin, change)| world.outcome(*admin, *change).is_none()));
+    is_slow.set(false);
+    changes.into_iter().for_each(|(admin, change)| _ = world.await_outcome(admin, change).unwrap());
+    assert!(guests.into_iter().take(3).all(|guest| !has_read_secret(&mut world, guest, group)));
+    snapshots.take().len()
+}
+
+#[test]
+fn so_do_admins_whose_adds_take_long_to_commit() {
+    let count = snapshots_for_a_slow_burst(|request| {
+        matches!(request, Request::Epoch { request: EpochRequest::Accept { .. }, .. })
+    });
+    assert!((1..=5).contains(&count), "{count} snapshots, where each relay may call for one");
+}
+
+#[test]
+fn while_no_snapshot_arrives_each_relay_lets_only_a_few_admins_try() {
+    let count = snapshots_for_a_slow_burst(|request| matches!(request, Request::Notice { .. }));
+    assert!((1..=15).contains(&count), "{count} snapshots, where each relay may call for three");
+}
+
+#[test]
+fn an_add_ends_although_no_relay_gives_its_admin_the_turn() {
+    let mut world = world(3);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    (1..3).for_each(|seat| _ = add_member(&mut world, ann, group, seat, Role::Admin));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(2_000));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Renew, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let change = ask_to_add(&mut world, ann, group, guest, Role::Editor);
+    assert!(world.run_within(MINUTE + ms(5_000), |world| world.outcome(ann, change).is_some()));
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
 }
 
 #[test]
