@@ -9,6 +9,7 @@ mod group;
 mod messages;
 mod mutation;
 mod text;
+mod tls;
 
 pub use example::{Example, examples};
 pub use messages::with_true_length;
@@ -24,7 +25,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "to-relay", samples: messages::samples::<ToRelay>, run: messages::round_trip::<ToRelay> },
     Target {
         name: "to-device",
@@ -44,6 +45,8 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "board-update", samples: board::updates, run: board::apply },
     Target { name: "federation-file", samples: text::federation_files, run: text::parse_federation_file },
     Target { name: "pasted-text", samples: text::pasted, run: text::parse_pasted },
+    Target { name: "handshakes", samples: tls::openings, run: tls::open },
+    Target { name: "tls-records", samples: tls::scripts, run: tls::play },
 ];
 
 pub fn target(name: &str) -> Option<&'static Target> {

@@ -25,6 +25,8 @@ survives! {
     board_update: 20_000,
     federation_file: 5_000,
     pasted_text: 10_000,
+    handshakes: 10_000,
+    tls_records: 2_000,
 }
 
 /// Shows the input that was being run when a test fails.

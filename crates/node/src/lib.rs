@@ -29,6 +29,13 @@ mod timers;
 pub mod trunk;
 mod watcher;
 
+/// For the fuzz targets.
+#[doc(hidden)]
+pub mod handshakes {
+    pub use crate::devices::handshake::shake_hands;
+    pub use crate::devices::tls::{Opening, Tls, for_devices};
+}
+
 pub use blocklist::Blocklist;
 pub use config::NodeFile;
 pub use endorsements::{Backing, Stance};

@@ -8,12 +8,12 @@ mod chasing;
 mod connection;
 mod desk;
 pub mod entrance;
-mod handshake;
+pub mod handshake;
 mod helpers;
 pub mod listener;
 mod places;
 pub mod proxies;
-mod tls;
+pub mod tls;
 mod websocket;
 
 use std::collections::VecDeque;
