@@ -1,9 +1,10 @@
 //! Ending the user's account.
 //!
-//! The device first leaves every group, since no device of an ended user could. It then has relays confirm a revocation
-//! of the whole account, as they would one of a device.
+//! The device first leaves every group, since no device of an ended user could. A leave waits for another member, so it
+//! takes the user's other devices out by itself. It then has relays confirm a revocation of the whole account, as they
+//! would one of a device.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_group::{Action, Revocation, Roster};
@@ -22,6 +23,9 @@ pub(super) struct Ending {
     /// The groups that it has looked at since the store was opened, each with whether it has asked to go.
     #[serde(skip)]
     groups: BTreeMap<GroupId, bool>,
+    /// Those in which it has asked to take the user's other devices out.
+    #[serde(skip)]
+    unseated: BTreeSet<GroupId>,
 }
 
 impl Ending {
@@ -50,8 +54,12 @@ impl Membership {
         drop(waiting);
         let change = self.shared.changes.start(host, None, Asked::DeleteAccount);
         self.shared.changes.add_part(host, change);
-        let ending =
-            Ending { revocation: Revocation::of_account(&key.0), lookup: None, groups: BTreeMap::new() };
+        let ending = Ending {
+            revocation: Revocation::of_account(&key.0),
+            lookup: None,
+            groups: BTreeMap::new(),
+            unseated: BTreeSet::new(),
+        };
         host.rows_mut().put(Table::Ending.of(&change), &ending);
         self.ending = Some((change, ending));
         Ok(change)
@@ -73,11 +81,11 @@ impl Membership {
     /// Returns whether there are groups to advance again.
     pub(super) fn advance_ending(&mut self, host: &mut impl Host) -> bool {
         let Some((change, mut ending)) = self.ending.take() else { return false };
-        let before = ending.groups.clone();
+        let before = (ending.groups.clone(), ending.unseated.len());
         let part = match self.leave_everything(host, &mut ending) {
             _ if self.has_ended() => Part::Done,
             Ok(false) => {
-                let has_asked = ending.groups != before;
+                let has_asked = ending.groups != before.0 || ending.unseated.len() != before.1;
                 self.ending = Some((change, ending));
                 return has_asked;
             }
@@ -138,7 +146,13 @@ impl Membership {
             };
             changes.push((id, change.ok_or_else(|| Refused(why()))?));
         }
-        let is_out = changes.is_empty();
+        let mut is_out = changes.is_empty();
+        let deleted = BTreeSet::from_iter(changes.iter().filter(|it| it.1 == Change::Delete).map(|it| it.0));
+        for id in ending.groups.keys().filter(|id| !deleted.contains(id) && ending.unseated.insert(**id)) {
+            if let Some(group) = self.groups.touch(*id).filter(|it| it.is_seated() && !it.is_kept()) {
+                is_out &= !group.unseat_other_devices(&mut self.shared.with(host));
+            }
+        }
         for (id, change) in changes {
             self.change(host, id, change)?;
             ending.groups.insert(id, true);

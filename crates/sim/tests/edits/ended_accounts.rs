@@ -63,9 +63,7 @@ fn a_user_leaves_with_nobody_online_and_no_device_or_key_gets_back_in() {
     world.settle();
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "its edit counts")]
 fn a_device_of_an_ended_user_cannot_write_while_the_members_are_away() {
     let (mut world, [ann, eve], group, key) = with_leaver(7);
     let laptop = world.link_device(eve);
@@ -81,6 +79,22 @@ fn a_device_of_an_ended_user_cannot_write_while_the_members_are_away() {
     world.open(ann, group);
     world.run_for(MINUTE);
     assert!(!world.board(ann, group).contains_key("late"), "its edit counts");
+}
+
+#[test]
+fn the_device_that_linked_the_deleter_loses_its_seat_too_across_a_restart() {
+    let (mut world, [_, eve], group, key) = with_leaver(8);
+    let laptop = world.link_device(eve);
+    world.settle();
+    world.devices().into_iter().filter(|it| ![eve, laptop].contains(it)).for_each(|it| world.isolate(it));
+    let change = world.delete_account(laptop, &key).unwrap();
+    world.run_for(ms(300));
+    world.restart(laptop);
+    world.await_outcome(laptop, change).unwrap();
+    let (user, own) = (world.user(eve), world.device(laptop).membership().identity().device());
+    let members = world.act(laptop, |core| core.with_membership(|it, host| it.members(host, group)));
+    assert_eq!(members.iter().find(|it| it.user == user).unwrap().devices, [own]);
+    world.settle();
 }
 
 #[test]
