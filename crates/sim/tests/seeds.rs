@@ -18,3 +18,8 @@ fn a_seed_replays_exactly() {
 fn an_add_ends_although_a_liar_has_made_its_author_forget_a_retired_log() {
     assert_eq!(run_seeds(560_010_255..560_010_256), []);
 }
+
+#[test]
+fn a_witness_that_a_liar_withholds_from_a_remover_is_no_answer() {
+    assert_eq!(run_seeds(920_000_827..920_000_828), []);
+}

@@ -99,17 +99,22 @@ impl Removers {
                     calls.see_call(*nonce, *relays, through, now);
                 }
             }
-            (Message::ToDevice(ToDevice::Witness(witness)), _, Place::Device(device)) => {
-                if let Some(calls) = self.calls_about(device, witness.statement.topic) {
-                    calls.see_answer(witness.statement.nonce, witness.relay);
-                }
-            }
             (Message::ToDevice(ToDevice::Unasked { topic, nonce, relays }), _, Place::Device(device)) => {
                 if let Some(calls) = self.calls_about(device, *topic) {
                     calls.see_unasked(*nonce, *relays);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A witness that a liar withholds answers no call.
+    pub fn see_passed_on(&mut self, packet: &Packet) {
+        if let (Message::ToDevice(ToDevice::Witness(witness)), Place::Device(device)) =
+            (&packet.message, packet.to)
+            && let Some(calls) = self.calls_about(device, witness.statement.topic)
+        {
+            calls.see_answer(witness.statement.nonce, witness.relay);
         }
     }
 

@@ -190,11 +190,11 @@ impl World {
             }
             self.checks.see(&packet, self.now);
             let original = self.is_tracing.then(|| packet.message.clone());
-            let mut copies = 1;
+            let (mut copies, mut is_dropped) = (1, false);
             for tamperer in &mut self.network.tamperers {
                 match tamperer.see(&mut packet) {
                     Fate::Deliver => {}
-                    Fate::Drop => copies = 0,
+                    Fate::Drop => (copies, is_dropped) = (0, true),
                     Fate::Duplicate => copies *= 2,
                     Fate::Delay(more) => delay = delay.max(more),
                     Fate::Replace(packets) => {
@@ -202,6 +202,9 @@ impl World {
                         forged.extend(packets);
                     }
                 }
+            }
+            if !is_dropped {
+                self.checks.removers.see_passed_on(&packet);
             }
             if original.is_some_and(|original| copies != 1 || original != packet.message) {
                 self.note(format_args!("    tampered: {copies} of {}", Brief(&packet.message)));
