@@ -73,6 +73,8 @@ pub const TURN_REVIEWED_EVERY: Duration = Duration::from_millis(25);
 pub const FIRST_ROLL_CALL_AFTER: Duration = Duration::from_secs(1);
 /// It asks again.
 pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
+/// The trash has been read for a purge that has yet to be signed: it must be read again.
+pub const TRASH_STANDS: Duration = Duration::from_secs(1);
 /// For each megabyte of a board that is kept current: the app gets another copy, or the board is closed if it has had no
 /// edit meanwhile. Loading and copying it then take a few percent of the device's time.
 pub const REFRESHED_EVERY_MB: Duration = Duration::from_secs(5);

@@ -2,10 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_wire::{BoardId, BoardKey, GroupId, Map, Set, Topic};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Map, Set, Time, Topic};
 
 use crate::Store;
 use crate::rows::{Rows, Table, parse_board};
+
+/// Reading a group's trash afresh for a purge, since a board may have been brought back while that waited.
+pub(crate) enum TrashCheck {
+    Due,
+    Syncing,
+    Read { at: Time, trashed: Set<BoardKey> },
+}
 
 #[derive(Default)]
 pub(crate) struct Purged {

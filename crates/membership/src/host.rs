@@ -84,7 +84,10 @@ pub trait Host {
 
     /// A certified epoch shows that these boards are purged. Some may have been named before.
     fn note_purged(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]);
-    /// The same for all the boards that have moved.
+    /// Whether relays have just shown that these boards are in the trash, or gone. If that is not known yet,
+    /// [`super::Membership::resume_wishes`] follows.
+    fn are_in_trash(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]) -> Option<bool>;
+    /// A certified epoch shows all the boards that have moved.
     fn note_moves(&mut self, group: GroupId, moves: &tessellate_group::Moves);
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.

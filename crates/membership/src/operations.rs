@@ -135,12 +135,13 @@ impl Membership {
         self.pursue(host, group, asked, [goal])
     }
 
-    /// The caller has checked the boards. With none, the change ends at once.
+    /// The caller has checked the boards, and says which are in the trash. With none, the change ends at once.
     pub fn purge_boards(
         &mut self,
         host: &mut impl Host,
         group: GroupId,
         boards: &[BoardKey],
+        trashed: &[BoardKey],
     ) -> Result<ChangeId, Error> {
         self.check_rules_for(host, &Action::Purge(Vec::new()), "a board can be purged")?;
         if self.group(group).and_then(|info| info.owner).is_some_and(|owner| owner != self.identity().user())
@@ -149,7 +150,9 @@ impl Membership {
         }
         let parts = boards.chunks(MAX_BOARDS_PER_PURGE).chain(boards.is_empty().then_some(boards));
         let goals = parts.map(|part| Goal::Act(Action::Purge(part.into())));
-        self.pursue(host, group, Asked::PurgeBoards { count: boards.len() }, goals)
+        let change = self.pursue(host, group, Asked::PurgeBoards { count: boards.len() }, goals)?;
+        self.groups.touch(group).into_iter().for_each(|group| group.bind_to_trash(host, change, trashed));
+        Ok(change)
     }
 
     /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`].

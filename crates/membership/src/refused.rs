@@ -23,6 +23,8 @@ pub(super) const LEAVE_LAPSED: &str =
     "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
 pub(super) const BOARDS_CLOSED: &str =
     "the user is added, but can read no board until another admin is online";
+pub(super) const BROUGHT_BACK: &str =
+    "a board was brought back from the trash before its purge could be made, so ask again for the rest";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
 /// This follows what cannot be done yet.
@@ -56,6 +58,7 @@ impl Refused {
             (OVERTAKEN, Code::Superseded),
             (LINK_IS_OLDER, Code::Superseded),
             (LEAVE_LAPSED, Code::Superseded),
+            (BROUGHT_BACK, Code::Superseded),
             (NOT_KEPT, Code::Superseded),
             (KEY_UNSEATED, Code::AwaitsMember),
             (BOARDS_CLOSED, Code::AwaitsMember),

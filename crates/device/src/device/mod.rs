@@ -231,6 +231,7 @@ impl<S: Store, D: Document> Device<S, D> {
             shared_spaces: Default::default(),
             embargoes: Default::default(),
             purged: Default::default(),
+            trash_checks: Default::default(),
             preloaded: None,
             moves: Default::default(),
             differing_folds: 0,

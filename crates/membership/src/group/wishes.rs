@@ -11,7 +11,9 @@ use tessellate_group::{
 };
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::Record;
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode};
+use tessellate_wire::{
+    BoardKey, DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode,
+};
 
 use super::embargo::EmbargoQuestion;
 use super::own_devices::unseated_secrets;
@@ -69,6 +71,9 @@ pub(crate) struct Wish {
     /// When the app asked, by [`Host::own_date`].
     #[serde(deserialize_with = "crate::rows::or_default")]
     pub(super) asked_on: u64,
+    /// Of a purge: those of the change's boards that were in the trash when the app asked.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub(super) trashed: Vec<BoardKey>,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// What the outbox calls the record.
@@ -121,6 +126,7 @@ impl Group {
             request: Some(StreamId(random_bytes(context.host.rng()))),
             known_epoch: self.info().epoch,
             asked_on: context.host.own_date(),
+            trashed: Vec::new(),
             intent: None,
             digest: None,
             is_posted: false,
@@ -136,6 +142,15 @@ impl Group {
         self.wishes.insert(id, wish);
         // Wishes are read back through their group's row.
         self.is_summary_stored = false;
+    }
+
+    /// The purge is refused if one of these has left the trash by the time that it can be signed.
+    pub fn bind_to_trash(&mut self, host: &mut dyn Host, purge: ChangeId, trashed: &[BoardKey]) {
+        let group = self.id();
+        for (id, wish) in self.wishes.iter_mut().filter(|(_, wish)| wish.change == Some(purge)) {
+            wish.trashed = trashed.into();
+            host.rows_mut().put(Table::Wishes.of(&(group, *id)), wish);
+        }
     }
 
     pub fn restore_wish(&mut self, id: u64, mut wish: Wish) {

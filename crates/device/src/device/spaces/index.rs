@@ -16,6 +16,7 @@ use crate::{BoardState, Document, EditId, Error, Store};
 
 /// The first byte of the keys that no list shows: the index's, and those of subdocuments.
 const UNLISTED: u8 = BoardKey::INDEX.0[0];
+pub(super) const NOT_LOADED: &str = "the group's titles are not loaded yet";
 
 #[derive(Default)]
 pub(super) struct Index {
@@ -97,7 +98,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (Some(state), Some(Index { titles: Some(titles), writer })) =
             (state, self.spaces.indexes.get_mut(&group))
         else {
-            return Err(invalid("the group's titles are not loaded yet".into()));
+            return Err(invalid(NOT_LOADED.into()));
         };
         let update = change(writer, state, titles.entry(id.key).or_default());
         self.spaces.relisted.insert(group);

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 use tessellate_group::can_be_purged;
-use tessellate_wire::{BoardId, BoardKey, GroupId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Set};
 
-use super::index::{invalid, is_listable};
+use super::index::{NOT_LOADED, invalid, is_listable};
 use super::{BoardInfo, Device};
 use crate::document::Title;
 use crate::membership::ChangeId;
+use crate::purged::TrashCheck;
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
 use crate::{Document, EditId, Error, Store};
@@ -41,6 +42,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// For an admin. Ends further boards for good, in the trash or not. Those that are purged already are passed over.
+    /// The change is refused if one that is in the trash now has been brought back before the request can leave.
     pub fn purge_boards(&mut self, group: GroupId, keys: &[BoardKey]) -> Result<ChangeId, Error> {
         self.check_writable(group.index())?;
         if !self.is_admin_of(group) {
@@ -51,7 +53,50 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut keys = BTreeSet::from_iter(keys.iter().copied());
         keys.retain(|key| !self.is_purged(BoardId { group, key: *key }));
         keys.iter().try_for_each(|key| self.check_known(BoardId { group, key: *key }))?;
-        Ok(self.core.membership.purge_boards(&mut self.core.context, group, &Vec::from_iter(keys))?)
+        let trash = self.trash(group).ok_or_else(|| invalid(NOT_LOADED.into()))?;
+        let trashed = Vec::from_iter(keys.iter().copied().filter(|key| trash.contains(key)));
+        Ok(self.core.membership.purge_boards(
+            &mut self.core.context,
+            group,
+            &Vec::from_iter(keys),
+            &trashed,
+        )?)
+    }
+
+    /// Returns whether there was anything to do.
+    pub(in crate::device) fn tend_trash_checks(&mut self) -> bool {
+        let mut has_worked = false;
+        for (group, check) in std::mem::take(&mut self.core.context.trash_checks) {
+            let (index, at) = (group.index(), self.core.context.now());
+            let next = match check {
+                _ if !self.is_admin_of(group) => continue,
+                TrashCheck::Due if self.follow_list(group) => {
+                    self.sync_board(index);
+                    Some(TrashCheck::Syncing)
+                }
+                TrashCheck::Syncing if !self.boards.contains_key(&index) => Some(TrashCheck::Due),
+                TrashCheck::Syncing if self.has_answered_syncs(index) => {
+                    self.core.membership.resume_wishes(group);
+                    self.forget_titles(group);
+                    self.trash(group).map(|trashed| TrashCheck::Read { at, trashed })
+                }
+                _ => None,
+            };
+            has_worked |= next.is_some();
+            self.core.context.trash_checks.insert(group, next.unwrap_or(check));
+        }
+        has_worked
+    }
+
+    fn has_answered_syncs(&self, id: BoardId) -> bool {
+        let status = self.boards.get(&id).map(|board| board.status(Default::default()));
+        status.is_some_and(|it| it.is_synced && it.syncs_ended == it.syncs_asked)
+    }
+
+    /// The boards that the index marks. `None` while the store loads that.
+    fn trash(&mut self, group: GroupId) -> Option<Set<BoardKey>> {
+        let trashed = self.titles(group)?.iter().filter(|(_, title)| title.trashed_unix_s.is_some());
+        Some(trashed.map(|(key, _)| *key).collect())
     }
 
     /// A title is content too, and a renaming may cross the purge. So any admin that has the index erases them.

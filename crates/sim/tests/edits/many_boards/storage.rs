@@ -105,7 +105,8 @@ fn purged_boards_free_their_places_and_do_not_make_the_roster_grow() {
     };
     let ((_, before), began) = (welcome_bytes(&mut world), world.now());
     let keys = Vec::from_iter((1..most).map(|number| nth_board(group, number).key));
-    let change = world.act(ann, |core| core.with_membership(|it, host| it.purge_boards(host, group, &keys)));
+    let change =
+        world.act(ann, |core| core.with_membership(|it, host| it.purge_boards(host, group, &keys, &[])));
     world.await_outcome(ann, change.unwrap()).unwrap();
     let committed = world.now() - began;
     world.run_until("the last is erased", |world| {

@@ -256,6 +256,42 @@ fn a_purge_waits_for_a_majority_across_a_restart() {
 }
 
 #[test]
+fn a_purge_that_has_waited_erases_no_board_that_was_brought_back_meanwhile() {
+    for case in ["offline", "restarted", "no majority", "by itself", "left there"] {
+        let (mut world, [ann, bob], group, boards @ [board, _]) = with_boards(Setup::new(15));
+        boards.into_iter().for_each(|board| set_trashed(&mut world, ann, board, true));
+        for device in [ann, bob] {
+            assert_eq!(lists(&mut world, device, group)[1].len(), 2);
+        }
+        match case {
+            "no majority" => (2..5).for_each(|seat| world.isolate(relay(seat))),
+            _ => world.isolate(ann),
+        }
+        let change = world.purge(ann, &boards).unwrap();
+        world.run_for(ms(5_000));
+        if case != "left there" {
+            set_trashed(&mut world, if case == "by itself" { ann } else { bob }, board, false);
+        }
+        write_and_close(&mut world, bob, board, "later");
+        world.run_for(MINUTE);
+        if matches!(case, "restarted" | "left there") {
+            world.restart(ann);
+        }
+        world.heal();
+        let outcome = world.await_outcome(ann, change).map(drop).map_err(|why| why.code());
+        if case == "left there" {
+            assert_eq!(outcome, Ok(()));
+            assert_eq!(lists(&mut world, bob, group), [[], []]);
+        } else {
+            assert_eq!(outcome, Err(Code::Superseded), "{case}");
+            assert_eq!(lists(&mut world, bob, group), boards.map(|it| [it]));
+            assert_eq!(visit(&mut world, ann, board), ["first", "later"]);
+        }
+        world.settle();
+    }
+}
+
+#[test]
 fn a_purge_by_an_admin_who_has_been_demoted_meanwhile_is_refused() {
     let (mut world, [ann, bob], group, [board, _]) = with_boards(Setup::new(7));
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Admin });
