@@ -3,6 +3,9 @@
 //! The device that has made the change does it, as a further part of that change. Only the roles that are wanted are
 //! stored. Each follower works out from its roster what is left to do, so a restart comes to the same.
 //! Another admin may have changed those roles since, so the space's roster is read again before and after the visits.
+//!
+//! A remover or a leaver may be lost halfway, and someone who joins by a link cannot add itself. So each admin's device
+//! also passes on the departures and joins that it has *seen*, unless the follower has changed that user since.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +30,8 @@ pub(super) struct Following {
     pub followers: BTreeMap<GroupId, Role>,
     /// Each with its first user, and whether it may take a right away.
     pub changes: BTreeMap<ChangeId, (UserId, bool)>,
+    /// The users whom only other devices' changes concern, each with the date of the last.
+    pub seen: BTreeMap<UserId, u64>,
     /// The followers that are left. `None` until they have been woken.
     #[serde(skip)]
     pub visits: Option<BTreeMap<GroupId, FollowerVisit>>,
@@ -81,6 +86,11 @@ impl Membership {
     ) -> Result<ChangeId, Error> {
         let goal = Goal::Act(Action::Detach { board, to, inherit, members });
         self.pursue(host, space, Asked::Detach { to }, [goal])
+    }
+
+    /// Whether a space's change of members has yet to reach a group that follows it.
+    pub fn is_passing_on(&self) -> bool {
+        !self.shared.followings.0.is_empty()
     }
 
     /// Returns whether there are groups to advance again.

@@ -57,3 +57,5 @@ pub const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);
 /// After a relay has told its committer that most disks are slow: it is blamed for waits again. That is three writes
 /// of 3 s, each behind one that is under way.
 pub const SLOWEST_COMMIT: Duration = Duration::from_secs(19);
+/// One to two times this after another device has changed a space: an admin sees to its followers, in case that has not.
+pub const FOLLOWING_LEFT_TO_AUTHOR: Duration = Duration::from_secs(3);

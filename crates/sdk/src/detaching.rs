@@ -19,3 +19,10 @@ impl Group {
         self.client.shared.wait_for(|state| Ok(has_ended(&state.device).then_some(()))).await
     }
 }
+
+impl crate::Client {
+    /// Waits until the departures and joins that this admin's device has seen in spaces hold in their detached boards.
+    pub async fn flush_followers(&self) -> Result<()> {
+        self.shared.wait_for(|state| Ok((!state.device.membership().is_passing_on()).then_some(()))).await
+    }
+}

@@ -36,6 +36,8 @@ pub(crate) struct Sixth {
     pub purges: super::purges::Purges,
     pub moves: super::Moves,
     pub origin: Option<tessellate_wire::BoardId>,
+    /// In a group with an origin: when each user last came or went.
+    pub came_or_went: SortedMap<UserId, u64>,
 }
 
 /// What version 5 has added.

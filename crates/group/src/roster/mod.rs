@@ -27,7 +27,7 @@ pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
 use extension::{Extension, Fifth, Fourth, Sixth, Standing};
-pub use moves::{MAX_MOVES, Move, Moves};
+pub use moves::{GOING_REMEMBERED_S, MAX_MOVES, Move, Moves};
 pub use ownership::DELETED_KEPT_S;
 pub(crate) use past::Past;
 pub use precedence::Subject;

@@ -6,13 +6,16 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BoardId, BoardKey, DeviceId, GroupId, Hash};
+use tessellate_wire::{BoardId, BoardKey, DeviceId, GroupId, Hash, UserId};
 
 use super::{Draft, Roster, can_be_purged};
 use crate::{Reason, Role};
 
 /// In a group's life. Each is in every Welcome.
 pub const MAX_MOVES: usize = 1000;
+
+/// For this long a detached board's group remembers when a user went.
+pub const GOING_REMEMBERED_S: u64 = 90 * 24 * 3600;
 
 pub type Moves = BTreeMap<BoardKey, Move>;
 
@@ -43,6 +46,12 @@ impl Roster {
         self.sixth()?.origin
     }
 
+    /// The date on which the user last came to this detached board's group or went from it. That tells a guest from a
+    /// colleague whose departure from the space has yet to arrive here.
+    pub fn came_or_went(&self, user: UserId) -> Option<u64> {
+        self.sixth()?.came_or_went.get(&user).copied()
+    }
+
     /// Stands for the users, their roles and the owner.
     pub fn members_hash(&self) -> Hash {
         Hash::of("tessellate members", &(Vec::from_iter(self.users()), self.owner()))
@@ -71,6 +80,15 @@ impl Draft<'_> {
         }
         moves.insert(board, Move { to, inherit, unix_s: self.unix_s });
         Ok(())
+    }
+
+    pub(super) fn date_coming_or_going(&mut self, user: UserId) {
+        let (Roster { users, standing, .. }, today) = (&mut self.roster, self.unix_s);
+        if let Some(sixth) = standing.sixth.as_mut().filter(|sixth| sixth.origin.is_some()) {
+            let is_recent = |unix_s: &u64| today.saturating_sub(*unix_s) < GOING_REMEMBERED_S;
+            sixth.came_or_went.retain(|user, unix_s| is_recent(unix_s) || users.contains_key(user));
+            sixth.came_or_went.insert(user, today);
+        }
     }
 
     pub(super) fn adopt(&mut self, author: DeviceId, board: BoardId) -> Result<(), Reason> {

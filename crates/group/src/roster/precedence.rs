@@ -119,6 +119,9 @@ impl Draft<'_> {
 
     pub(super) fn note_change(&mut self, subject: Subject) {
         self.changed.push(subject);
+        if let Subject::Admission(user) | Subject::Removal(user) = subject {
+            self.date_coming_or_going(user);
+        }
         let epoch = self.before.epochs;
         // No intent is older than epoch 0, and removals have a record of their own.
         if let Some(extension) = &mut self.roster.standing.extension

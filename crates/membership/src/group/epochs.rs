@@ -125,6 +125,7 @@ impl Group {
                 keep_epoch(context.host, group, epoch);
                 context.host.note_purged(group, &transition.purged.boards);
                 self.handle_transition(context, &transition);
+                self.pass_on_what_others_did(context, epoch, &transition);
                 self.consider_checkpoint(context, &transition, is_own);
             }
             Err(Rejected::Forked) => self.stop_at_fork(context, epoch.number() - 1),

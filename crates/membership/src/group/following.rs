@@ -1,8 +1,13 @@
 //! The two ends of [following](crate::following): a space's change that has to be passed on, and a follower's share.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tessellate_group::{Action, Reason, Role, Subject};
+use rand::RngExt;
+use tessellate_group::{
+    Action, EpochValue, GOING_REMEMBERED_S, Outcome, Reason, Role, Roster, Subject, Transition,
+};
+use tessellate_wire::epoch::Epoch;
 use tessellate_wire::{GroupId, Time, UserId};
 
 use super::offboarding::Visit;
@@ -11,6 +16,7 @@ use super::{Context, Goal, Group};
 use crate::changes::Part;
 use crate::following::Following;
 use crate::refused::NOT_FOLLOWED;
+use crate::timers::FOLLOWING_LEFT_TO_AUTHOR;
 use crate::{Asked, Change, Error, Refused, Status};
 
 /// Another admin's changes can supersede these.
@@ -28,6 +34,8 @@ pub(crate) struct FollowerVisit {
 /// Whether the roles to pass on are still those of the space.
 #[derive(Default)]
 pub(crate) enum SpaceCheck {
+    /// The device that has made the change is probably at work.
+    After(Time),
     #[default]
     Due,
     Asking(Visit),
@@ -55,8 +63,7 @@ impl Group {
         };
         let space = self.id();
         let Some(roster) = self.replica.as_ref().map(|replica| replica.member.roster()) else { return };
-        let moves = roster.moves().into_iter().flat_map(BTreeMap::values);
-        let followers = BTreeMap::from_iter(moves.filter_map(|it| Some((it.to, it.inherit?))));
+        let followers = followers_of(roster);
         // The device that has removed the user may have been lost halfway.
         let is_repeat = takes_away
             && roster.role(context.account.identity().user()) == Some(Role::Admin)
@@ -67,6 +74,7 @@ impl Group {
         }
         let following = context.followings.0.entry(space).or_default();
         following.roles.insert(user, roster.role(user));
+        following.seen.remove(&user);
         (following.followers, following.visits, following.failure) = (followers, None, None);
         (following.check, following.is_unstored) = (SpaceCheck::Due, true);
         // An offboarding's removals belong to no change.
@@ -79,6 +87,56 @@ impl Group {
         }
     }
 
+    /// Call it for each epoch that the device has entered.
+    pub(super) fn pass_on_what_others_did(&self, context: &mut Context, epoch: &Epoch, done: &Transition) {
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        let Some(roster) = roster.filter(|it| it.moves().is_some() && self.info().role == Some(Role::Admin))
+        else {
+            return;
+        };
+        let (own, followers) = (context.account.identity().device(), followers_of(roster));
+        let effects = done.effects.iter().zip(&done.outcomes).filter(|(effect, (_, outcome))| {
+            effect.author != own && matches!(outcome, Outcome::Committed { .. })
+        });
+        let came_by_link = |user| {
+            roster
+                .seats()
+                .any(|(_, it)| it.user == user && it.joined == done.epoch && it.invited_by.is_some())
+        };
+        let users = effects.flat_map(|(effect, _)| &effect.changed).filter_map(|subject| match *subject {
+            Subject::Removal(user) => Some(user),
+            Subject::Admission(user) => came_by_link(user).then_some(user),
+            _ => None,
+        });
+        let users = Vec::from_iter(users.filter(|_| !followers.is_empty()));
+        let Some(header) = users.first().and_then(|_| EpochValue::header_of(&epoch.value).ok()) else {
+            return;
+        };
+        let following = context.followings.0.entry(self.id()).or_default();
+        let has_own_work = following.roles.len() > following.seen.len();
+        for user in users {
+            if following.roles.insert(user, roster.role(user)).is_none() || following.seen.contains_key(&user)
+            {
+                following
+                    .seen
+                    .entry(user)
+                    .and_modify(|it| *it = header.unix_s.max(*it))
+                    .or_insert(header.unix_s);
+            }
+        }
+        let clock = context.host.clock();
+        let wait = context.host.rng().random_range(FOLLOWING_LEFT_TO_AUTHOR..2 * FOLLOWING_LEFT_TO_AUTHOR);
+        let wait = wait.saturating_sub(Duration::from_secs(clock.unix_s.saturating_sub(header.unix_s + 1)));
+        following.check = match following.check {
+            _ if has_own_work => SpaceCheck::Due,
+            // A stream of changes must not put it off for good.
+            SpaceCheck::After(at) => SpaceCheck::After(at),
+            _ => SpaceCheck::After(clock.now + wait),
+        };
+        (following.followers, following.visits, following.failure) = (followers, None, None);
+        following.is_unstored = true;
+    }
+
     pub(super) fn advance_followings(&mut self, context: &mut Context) -> Option<Time> {
         let (id, mut deadline) = (self.id(), None);
         let mut open = std::mem::take(&mut context.followings.0);
@@ -88,7 +146,10 @@ impl Group {
             }
             let Some(visits) = &mut following.visits else { continue };
             let Some(visit) = visits.get_mut(&id).filter(|visit| visit.is_awake) else { continue };
-            match self.follow(context, *space, &following.roles, following.followers[&id], visit) {
+            let (roles, attempts) = ((&following.roles, &mut following.seen), visit.attempts);
+            let step = self.follow(context, *space, roles, following.followers[&id], visit);
+            following.is_unstored |= visit.attempts != attempts;
+            match step {
                 Step::Waiting(at) => {
                     deadline = deadline.into_iter().chain(at).min();
                     continue;
@@ -108,6 +169,11 @@ impl Group {
 
     /// The space's part. Returns when to ask relays again.
     fn check_roles(&mut self, context: &mut Context, following: &mut Following) -> Option<Time> {
+        match following.check {
+            SpaceCheck::After(at) if context.host.clock().now < at => return Some(at),
+            SpaceCheck::After(_) => following.check = SpaceCheck::Due,
+            _ => {}
+        }
         let SpaceCheck::Asking(confirming) = &mut following.check else { return None };
         let info = self.info();
         let is_inside =
@@ -123,6 +189,7 @@ impl Group {
             // It cannot tell whether a right still holds.
             None => roles.retain(|_, role| role.is_none()),
         }
+        following.seen.retain(|user, _| roles.contains_key(user));
         if roles != following.roles {
             (following.roles, following.visits, following.failure) = (roles, None, None);
             following.is_unstored = true;
@@ -135,7 +202,7 @@ impl Group {
         &mut self,
         context: &mut Context,
         space: GroupId,
-        roles: &BTreeMap<UserId, Option<Role>>,
+        (roles, seen): (&BTreeMap<UserId, Option<Role>>, &mut BTreeMap<UserId, u64>),
         inherit: Role,
         visit: &mut FollowerVisit,
     ) -> Step {
@@ -149,7 +216,9 @@ impl Group {
                 self.sync();
                 return Step::Waiting(Some(context.host.clock().now));
             }
-            Status::Joining | Status::Removed if !self.is_in_step() || self.awaits_seat() => {
+            Status::Joining | Status::Removed
+                if !self.is_in_step() || self.awaits_seat() && roles.len() > seen.len() =>
+            {
                 return Step::Waiting(None);
             }
             _ => return Step::Failed(Error::NotMember.to_string()),
@@ -180,7 +249,20 @@ impl Group {
             (None, Some(role)) => Some(Change::Add { users: vec![user], role }),
             (_, Some(role)) => Some(Change::SetRole { user, role }),
         };
-        let mut changes = Vec::from_iter(roles.iter().filter_map(lacking));
+        let may_change = (!is_kept || roster.owner() == Some(own)) && roster.role(own) == Some(Role::Admin);
+        let today = context.host.clock().unix_s;
+        // No app waits for what the device has only seen, so that fails nothing.
+        let is_owed = |(user, role): &(&UserId, &Option<Role>)| {
+            seen.get(user).is_none_or(|unix_s| {
+                may_change
+                    && visit.attempts < MAX_ATTEMPTS
+                    && role.is_some() != roster.role(**user).is_some()
+                    && roster.owner() != Some(**user)
+                    && roster.came_or_went(**user).is_none_or(|changed| changed < *unix_s)
+                    && (role.is_none() || today.saturating_sub(*unix_s) < GOING_REMEMBERED_S)
+            })
+        };
+        let mut changes = Vec::from_iter(roles.iter().filter(is_owed).filter_map(lacking));
         // Those that concern this user come last, since they take its right to make the others.
         changes.sort_by_key(|it| {
             matches!(it, Change::Leave) || matches!(it, Change::SetRole { user, .. } if *user == own)
@@ -195,7 +277,13 @@ impl Group {
             return Step::Failed("it has refused the change".into());
         }
         (visit.attempts, visit.is_awake) = (visit.attempts + 1, false);
-        changes.into_iter().for_each(|change| self.ask_for(context, change));
+        for change in changes {
+            // Its own add would pass for a guest's, if the user has left the space meanwhile.
+            if let Change::Add { users, .. } = &change {
+                seen.entry(users[0]).and_modify(|unix_s| *unix_s = u64::MAX);
+            }
+            self.ask_for(context, change);
+        }
         Step::Waiting(Some(context.host.clock().now))
     }
 
@@ -210,4 +298,10 @@ impl Group {
         let change = context.changes.start(context.host, Some(self.id()), Asked::Change(change));
         self.wish(context, goal, Some(change));
     }
+}
+
+/// Each with the role that it passes on.
+fn followers_of(space: &Roster) -> BTreeMap<GroupId, Role> {
+    let moves = space.moves().into_iter().flat_map(BTreeMap::values);
+    moves.filter_map(|it| Some((it.to, it.inherit?))).collect()
 }

@@ -57,9 +57,7 @@ fn an_add_that_does_not_reach_a_detached_board_fails_and_names_it() {
     bob.refused(&["group", "add", &space, &cat.user], &own);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it is not in the new group")]
 fn someone_who_joins_the_space_by_a_link_gets_its_detached_boards() {
     let relays = Relays::start();
     let ([ann, bob], [_, own]) = with_newcomer_by_link(&relays);

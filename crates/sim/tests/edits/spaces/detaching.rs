@@ -54,6 +54,16 @@ fn versions(world: &mut World, device: Dev, board: BoardId) -> Vec<VersionId> {
     world.act(device, |core| core.versions(board)).unwrap().iter().map(|it| it.id).collect()
 }
 
+fn join_by_link(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
+    let ([guest], hour) = (world.add_users(), 60 * MINUTE);
+    let made =
+        world.act(admin, |core| core.with_membership(|it, host| it.create_invite(host, group, role, hour)));
+    let (link, change) = made.unwrap();
+    world.await_outcome(admin, change).unwrap();
+    world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
+    guest
+}
+
 fn live_groups(world: &World, device: Dev) -> usize {
     world.device(device).membership().groups().filter(|info| info.status == Status::Member).count()
 }
@@ -273,9 +283,7 @@ fn nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment() {
     assert!(world.group(dan, own).is_none(), "it has had a seat");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it is still in the new group")]
 fn a_leaver_whose_device_stays_away_is_out_of_the_new_group() {
     let (mut world, [ann, bob], space, board) = with_board(13);
     let own = detach(&mut world, ann, board, Some(Role::Editor));
@@ -290,9 +298,7 @@ fn a_leaver_whose_device_stays_away_is_out_of_the_new_group() {
     assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it is still in the new group")]
 fn so_is_a_user_whose_remover_is_lost_halfway() {
     let (mut world, [ann, bob], space, board) = with_board(14);
     let cat = add_member(&mut world, ann, space, 2, Role::Admin);
@@ -305,6 +311,59 @@ fn so_is_a_user_whose_remover_is_lost_halfway() {
     world.run_for(MINUTE);
     assert_eq!(role_in(&mut world, ann, space, bob), None);
     assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
+}
+
+#[test]
+fn an_admin_that_was_away_neither_removes_a_colleague_turned_guest_nor_lets_a_removed_joiner_back() {
+    let (mut world, [ann, bob], space, board) = with_board(16);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(3_000));
+    world.isolate(cat);
+    world.commit(ann, space, Change::Remove { user: world.user(bob) });
+    world.commit(ann, own, Change::Add { users: vec![world.user(bob)], role: Role::Viewer });
+    let dan = join_by_link(&mut world, ann, space, Role::Editor);
+    world.run_until("it has the board", |world| world.is_member(dan, own));
+    world.commit(ann, own, Change::Remove { user: world.user(dan) });
+    world.run_for(MINUTE);
+    world.heal();
+    world.run_for(MINUTE);
+    assert_eq!([bob, dan].map(|it| role_in(&mut world, cat, own, it)), [Some(Role::Viewer), None]);
+    world.settle();
+}
+
+#[test]
+fn a_leave_that_an_editor_commits_arrives_with_the_next_admin_across_its_restart() {
+    let (mut world, [ann, bob], space, board) = with_board(17);
+    let cat = add_member(&mut world, ann, space, 2, Role::Editor);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(3_000));
+    [ann, cat].into_iter().for_each(|it| world.isolate(it));
+    world.change(bob, space, Change::Leave);
+    world.run_for(ms(2_000));
+    world.kill(bob);
+    world.heal();
+    world.isolate(ann);
+    world.run_for(MINUTE);
+    assert_eq!([space, own].map(|it| role_in(&mut world, cat, it, bob)), [None, Some(Role::Editor)]);
+    world.heal();
+    world.run_until("it has seen the leave", |world| world.device(ann).membership().is_passing_on());
+    world.restart(ann);
+    world.run_for(MINUTE);
+    assert_eq!(role_in(&mut world, cat, own, bob), None);
+    world.settle();
+}
+
+#[test]
+fn admins_that_see_a_removal_leave_it_to_the_remover() {
+    let (mut world, [ann, bob], space, board) = with_board(18);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(3_000));
+    world.commit(ann, space, Change::Remove { user: world.user(bob) });
+    world.run_for(MINUTE);
+    let membership = world.device(cat).membership();
+    assert!(!membership.is_passing_on() && membership.changes().all(|it| it.group != Some(own)));
 }
 
 #[test]

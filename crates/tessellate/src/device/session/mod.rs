@@ -201,6 +201,7 @@ impl Session {
             let outcome = self.confirm(async { Ok(self.client.outcome(change.id).await) }).await?;
             outcome.iter().for_each(super::changes::note_left_out);
         }
+        self.confirm(self.client.flush_followers()).await?;
         self.sync_titles().await?;
         for info in self.client.groups()? {
             let awaiting = self.client.group(info.group).boards_awaiting_history()?;
