@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from common import CANARY, KILLED, Event, read_events
+from common import CANARY, KEEPS_REFUSED_WORK, KILLED, OVERTAKEN, Event, read_events
 from history import SPREAD, History, TeamHistory, is_final, is_within, name
 from leaks import TOLD
 from stalls import plays, print_table
@@ -163,12 +163,17 @@ def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
 
 
 def keeps_an_overtaken_edit(team: TeamHistory, call: Event) -> bool:
-    """A `sync` says so if an unconfirmed edit of the one key that several write has met a value that it had not seen."""
-    if call["op"] != "sync" or not call["err"].endswith("erases them\nerror: not all of this device's work is saved"):
+    """An unconfirmed edit of the one key that several write has met a value that it had not seen.
+
+    That fails one `sync`, after which the team discards the edit.
+    """
+    if call["op"] != "sync" or not call["err"].endswith(KEEPS_REFUSED_WORK):
         return False
     own = [other for other in team.calls if other["device"] == call["device"] and other["start"] <= call["start"]]
     was_left = any(other["op"] == "set" and other["key"] == "contested" and other["exit"] != 0 for other in own)
-    return was_left and any("`set` of `contested` was not made" in other["err"] for other in own)
+    told = max((other["start"] for other in own if OVERTAKEN in other["err"]), default=math.inf)
+    failed_since = [other for other in own if other["op"] == "sync" and other["exit"] == 1 and other["start"] >= told]
+    return was_left and failed_since == [call]
 
 
 def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:

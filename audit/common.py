@@ -12,6 +12,9 @@ RELAYS = ["washington", "frankfurt", "tokyo", "sao-paulo", "sydney"]
 CANARY = "PLAINTEXT-CANARY"
 # Recorded as the exit code of a call that the audit killed on purpose. No process can give it.
 KILLED = 256
+# What the command line says once of a set that has met an unseen value, and how each `sync` then ends.
+OVERTAKEN = "`set` of `contested` was not made"
+KEEPS_REFUSED_WORK = "erases them\nerror: not all of this device's work is saved"
 
 
 class Journal:

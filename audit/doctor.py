@@ -192,6 +192,14 @@ def faults_cost_only_time(scene: Scene) -> None:
     scene.unsaved_edit["exit"] = 1
 
 
+def one_sync_fails(scene: Scene) -> None:
+    scene.overtake_a_set(failing_syncs=1)
+
+
+def a_second_sync_fails(scene: Scene) -> None:
+    scene.overtake_a_set(failing_syncs=2)
+
+
 def rights_are_enforced(scene: Scene) -> None:
     scene.forbidden["exit"] = 0
 
@@ -326,6 +334,7 @@ def main() -> None:
         raise SystemExit("the scene breaks a rule before anything is forged")
     excused = [(removed_write_nothing.__name__, EXCUSED), (lab_finds_nothing.__name__, leak_beside_a_cut())]
     excused += [(removed_read_nothing.__name__, forge) for forge in EXCUSED_READS]
+    excused += [(faults_cost_only_time.__name__, one_sync_fails)]
     if any(problems(forge)[rule] > honest[rule] for rule, forge in excused):
         raise SystemExit("the near misses are not near the exception")
     # Each rule has a forgery of the same name above.
@@ -337,6 +346,7 @@ def main() -> None:
     forgeries += [(removed_read_nothing.__name__, forge) for forge in NEARLY_EXCUSED_READS]
     forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]
     forgeries += [(editors_carry_on.__name__, forge) for forge in SLOW_CUTS]
+    forgeries += [(faults_cost_only_time.__name__, a_second_sync_fails)]
     missed = [forge.__name__ for rule, forge in forgeries if problems(forge)[rule] <= honest[rule]]
     print(f"the checker caught {len(forgeries) - len(missed)} of {len(forgeries)} forgeries", *missed)
     raise SystemExit(1 if missed else 0)

@@ -3,7 +3,7 @@
 import copy
 from typing import Any
 
-from common import CANARY, KILLED, Event
+from common import CANARY, KEEPS_REFUSED_WORK, KILLED, OVERTAKEN, Event
 from history import History, is_final
 
 # Seconds between the scene's calls, which is longer than any grace that a rule gives.
@@ -50,6 +50,13 @@ class Scene:
     def outage(self, seats: list[int], start: float, end: float, kind: str = "down") -> None:
         fault = {"op": "fault", "name": "forged", "play": start, "kind": kind, "relays": seats}
         self.events.append(fault | {"start": start, "end": end})
+
+    def overtake_a_set(self, failing_syncs: int) -> None:
+        device = self.unsaved_edit["device"]
+        self._edit(device, "contested", 3)
+        self._call("sync", device, exit=3, err=OVERTAKEN)
+        for _ in range(failing_syncs):
+            self._call("sync", device, exit=1, err=KEEPS_REFUSED_WORK)
 
     def later(self) -> float:
         self._now += PAUSE

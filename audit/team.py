@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from common import CANARY, RELAYS, Event
+from common import CANARY, KEEPS_REFUSED_WORK, RELAYS, Event
 from device import Device, Setting
 
 # Seconds that the system gets to come to rest once the load has ended.
@@ -140,11 +140,19 @@ class Team:
             return until(partial(device.call, "sync", ["sync"]), self.end + PATIENCE)
         return bool(call["exit"] == 0)
 
+    def drain(self, device: Device) -> Event:
+        """The checker excuses one failure after an overtaken set, so the next `sync` must succeed."""
+        call = device.call("sync", ["sync"])
+        if not call["err"].endswith(KEEPS_REFUSED_WORK):
+            return call
+        device.call("discard", ["board", "discard", self.board])
+        return device.call("sync", ["sync"])
+
     def finish(self) -> None:
         self.enter("drain")
         deadline = time.time() + PATIENCE
         for device in [*self.admins, *self.writers]:
-            until(partial(device.call, "sync", ["sync"]), deadline)
+            until(partial(self.drain, device), deadline)
         newcomers = [self.enrol(f"newcomer-{relay}") for relay in RELAYS]
         for newcomer, relay in zip(newcomers, RELAYS, strict=True):
             newcomer.relay, newcomer.phase = relay, "final"
