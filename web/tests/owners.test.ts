@@ -39,6 +39,7 @@ test('an owner offboards the admin who has deleted a space, and brings the space
     console.log(Math.round((bo.boards[0].keptUntil - Date.now()) / 864e5), await ending(bo.space(id).undelete()));
     console.log((await company.offboard(ada.user, { successor: bo.user })).length);
     console.log((await company.groupsAwaiting(company.changes.at(-1).id)).length);
+    console.log(await ending(company.groupsAwaiting(9999)));
     await company.space(id).undelete();
     await Promise.all([becomes(bo, 'member'), becomes(ada, 'removed')]);
     while (provider.access !== 'member') await event(provider, 'access');
@@ -57,8 +58,23 @@ test('an owner offboards the admin who has deleted a space, and brings the space
     '30 not-allowed',
     '0',
     '0',
+    'not-found',
     'admin before and after',
   ]);
+});
+
+test('calls that name a purged or unknown board, or no role, fail in plain words', async () => {
+  const script = `
+    const ada = await open('lone');
+    const ending = (call) => call.then(() => 'done', (error) => error.code);
+    const [id, other] = [await ada.createSpace('Design'), await ada.createSpace('Sales')];
+    const [board, elsewhere] = [await ada.space(id).createBoard('Plan'), await ada.space(other).createBoard('Leads')];
+    await ada.board(board).purge();
+    console.log(await ending(ada.board(board).keepCurrent()));
+    console.log(await ending(ada.board(elsewhere.replace(other, id)).rename('Ghost')));
+    console.log(await ada.space(id).add([ada.user], 'boss').catch((error) => error.message.includes('Error')));
+    await ada.close();`;
+  assert.deepEqual(await output(script), ['purged', 'not-found', 'false']);
 });
 
 test('the app shows the owner among the members, and lets it bring a deleted board back', async () => {

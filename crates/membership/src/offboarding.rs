@@ -10,7 +10,7 @@ use tessellate_wire::{GroupId, UserId};
 
 use super::changes::Part;
 use super::group::{Group, Visit};
-use super::refused::OWNS_NOTHING;
+use super::refused::{NO_OFFBOARDING, OWNS_NOTHING};
 use super::{Asked, ChangeId, Error, Host, Lookup, Membership, Refused};
 use crate::rows::Table;
 
@@ -71,14 +71,17 @@ impl Membership {
     }
 
     /// The groups in which an offboarding is not yet known to hold. Some may turn out to have another owner.
-    pub fn groups_awaiting(&self, offboarding: ChangeId) -> Vec<GroupId> {
+    pub fn groups_awaiting(&self, offboarding: ChangeId) -> Result<Vec<GroupId>, Error> {
+        if !self.change_info(offboarding).is_some_and(|it| matches!(it.asked, Asked::Offboard { .. })) {
+            return Err(Refused(NO_OFFBOARDING.into()).into());
+        }
         let is_owned =
             |group: &&Group| group.is_seated() && group.info().owner == Some(self.identity().user());
-        match self.shared.offboardings.0.get(&offboarding).map(|it| &it.visits) {
+        Ok(match self.shared.offboardings.0.get(&offboarding).map(|it| &it.visits) {
             Some(Some(visits)) => visits.keys().copied().collect(),
             Some(None) => self.groups.iter().filter(is_owned).map(Group::id).collect(),
             None => Vec::new(),
-        }
+        })
     }
 
     pub(super) fn begin_offboardings(&mut self, host: &mut dyn Host) {

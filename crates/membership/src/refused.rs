@@ -25,6 +25,7 @@ pub(super) const BOARDS_CLOSED: &str =
     "the user is added, but can read no board until another admin is online";
 pub(super) const BROUGHT_BACK: &str =
     "a board was brought back from the trash before its purge could be made, so ask again for the rest";
+pub(super) const NO_OFFBOARDING: &str = "the device has no record of an offboarding with that id";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
 /// This follows what cannot be done yet.
@@ -67,6 +68,7 @@ impl Refused {
             (NEEDS_TEAMS, Code::NeedsUpgrade),
             // The words of release 0.7.
             ("is unknown, has expired or has been revoked", Code::BadInvite),
+            (NO_OFFBOARDING, Code::NotFound),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),

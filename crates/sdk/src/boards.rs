@@ -123,7 +123,9 @@ impl Group {
     /// Has the device read a closed board now and after each edit, so that it is current offline. The choice is stored.
     /// [`Event::Refreshed`](crate::Event::Refreshed) gives its content each time.
     pub fn keep_current(&self, key: BoardKey, is_kept: bool) -> Result<()> {
-        self.client.change(|device| device.keep_current(BoardId { group: self.id, key }, is_kept))
+        self.client
+            .shared
+            .act(|state| Ok(state.device.keep_current(BoardId { group: self.id, key }, is_kept)?))
     }
 
     /// Waits until this device's edits to all the group's boards are saved, those of earlier runs included. Fails with

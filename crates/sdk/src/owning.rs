@@ -24,7 +24,7 @@ impl Client {
 
     /// The groups in which an offboarding is not yet known to hold.
     pub fn groups_awaiting(&self, offboarding: ChangeId) -> Result<Vec<GroupId>> {
-        self.shared.read(|state| Ok(state.device.membership().groups_awaiting(offboarding)))
+        self.shared.read(|state| Ok(state.device.membership().groups_awaiting(offboarding)?))
     }
 }
 

@@ -10,7 +10,9 @@ pub struct Failure(pub Code, pub String);
 
 impl<E: std::error::Error + 'static> From<E> for Failure {
     fn from(error: E) -> Failure {
-        Failure(code_of(&error), error.to_string())
+        let (code, message) = (code_of(&error), error.to_string());
+        // An argument's error is JavaScript's own, whose text begins with its class.
+        Failure(code, message.strip_prefix("Error: ").map_or(message.clone(), String::from))
     }
 }
 

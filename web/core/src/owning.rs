@@ -40,8 +40,8 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = groupsAwaiting)]
-    pub fn groups_awaiting(&self, change: f64) -> Vec<String> {
-        let groups = self.device.membership().groups_awaiting(ChangeId(change as u64));
-        groups.iter().map(ToString::to_string).collect()
+    pub fn groups_awaiting(&self, change: f64) -> Result<Vec<String>> {
+        let groups = self.device.membership().groups_awaiting(ChangeId(change as u64))?;
+        Ok(groups.iter().map(ToString::to_string).collect())
     }
 }

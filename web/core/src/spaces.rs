@@ -113,8 +113,7 @@ impl Core {
 
     #[wasm_bindgen(js_name = keepCurrent)]
     pub fn keep_current(&mut self, board: &str, is_kept: bool) -> Result<()> {
-        self.device.keep_current(parse_board(board)?, is_kept);
-        Ok(())
+        Ok(self.device.keep_current(parse_board(board)?, is_kept)?)
     }
 
     #[wasm_bindgen(js_name = boardsWithWork)]

@@ -15,7 +15,7 @@ pub fn step(world: &mut World, rng: &mut Rng, board: BoardId) {
     if world.is_awake(device) && world.is_member(device, board.group) {
         let title = format!("{PLAINTEXT} {}", rng.random::<u16>());
         match rng.random_range(0..8) {
-            0 => world.act(device, |core| core.keep_current(board, true)),
+            0 => world.act(device, |core| core.keep_current(board, true)).unwrap(),
             // A viewer is refused, and so is a first board.
             1 | 2 => _ = world.act(device, |core| core.rename_board(board, &title)),
             _ => {}

@@ -178,11 +178,13 @@ export function makeCalls(
           }
         }),
       ),
-    renameBoard: (board: BoardId, space: SpaceId, title: string) =>
-      lists.whileChanging(
+    renameBoard: async (board: BoardId, space: SpaceId, title: string) => {
+      await lists.find(space, [board]);
+      await lists.whileChanging(
         space,
         withTitles(space, once, (core) => core.renameBoard(board, title)),
-      ),
+      );
+    },
     setTrashed: async (board: BoardId, space: SpaceId, isTrashed: boolean) => {
       await lists.find(space, [board]);
       await lists.whileChanging(

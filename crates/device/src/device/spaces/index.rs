@@ -75,6 +75,10 @@ impl<S: Store, D: Document> Device<S, D> {
         if !is_listable(id.key) {
             return Err(invalid("this board has no title of its own".into()));
         }
+        // Before a sync, the board may be one that the device has yet to hear of.
+        if maker.is_none() && !self.knows_board(id) && self.is_index_synced(id.group) {
+            return Err(Error::NoSuchBoard);
+        }
         let context = &mut self.core.context;
         let (client, today) = (context.rng.random(), context.calendar.best_guess());
         let edit = self.edit_index(id, |writer, index, held| {

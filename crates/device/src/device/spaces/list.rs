@@ -11,7 +11,7 @@ use crate::document::Making;
 use crate::reading::listed::Listed;
 use crate::reading::news::{boards_with_news, has_news, is_untouched, touched_boards};
 use crate::timers::DATED_WITHIN;
-use crate::{Document, Event, Store};
+use crate::{Document, Error, Event, Store};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BoardInfo {
@@ -131,7 +131,10 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Has the device read a closed board now, and whenever it is edited, also after a restart.
     /// [`Event::Refreshed`] says when it has.
-    pub fn keep_current(&mut self, id: BoardId, is_kept: bool) {
+    pub fn keep_current(&mut self, id: BoardId, is_kept: bool) -> Result<(), Error> {
+        if self.is_purged(id) {
+            return if is_kept { Err(Error::Purged) } else { Ok(()) };
+        }
         self.watch_space(id.group);
         Listed::change(&mut self.core.context.rows, id, |listed| {
             listed.is_kept_current = is_kept;
@@ -143,6 +146,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.ask_for_refresh(id);
         self.check_again(id);
         self.spaces.relisted.insert(id.group);
+        Ok(())
     }
 
     /// The index has merged edits, or a closed board has been found to have news.
@@ -192,7 +196,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.lists_groups || self.spaces.watched.contains(&group)
     }
 
-    fn is_index_synced(&self, group: GroupId) -> bool {
+    pub(super) fn is_index_synced(&self, group: GroupId) -> bool {
         self.boards.get(&group.index()).is_some_and(Board::is_synced)
     }
 

@@ -19,7 +19,7 @@ fn a_first_board_is_read_again_although_it_is_unread() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
-    world.act(bob, |core| core.keep_current(group.first_board(), true));
+    world.act(bob, |core| core.keep_current(group.first_board(), true).unwrap());
     for key in ["monday", "tuesday", "wednesday"] {
         world.run_for(ms(15_000));
         world.set(ann, group, key, "1");
@@ -33,7 +33,7 @@ fn two_relays_keep_every_board_current_and_a_majority_is_asked_later() {
     let mut world = World::new(2);
     let ([ann, bob], group) = team(&mut world);
     let boards = create_boards(&mut world, ann, group, 20);
-    boards.iter().for_each(|board| world.act(bob, |core| core.keep_current(*board, true)));
+    boards.iter().for_each(|board| world.act(bob, |core| core.keep_current(*board, true).unwrap()));
     world.run_for(ms(15_000));
     (2..5).for_each(|seat| world.kill(relay(seat)));
     world.run_for(ms(10_000));
@@ -58,7 +58,7 @@ fn a_large_board_is_not_copied_for_each_edit() {
     let board = create_boards(&mut world, ann, group, 1)[0];
     world.open(ann, board);
     world.set(ann, board, "large", &"x".repeat(2_000_000));
-    world.act(bob, |core| core.keep_current(board, true));
+    world.act(bob, |core| core.keep_current(board, true).unwrap());
     world.run_until("it is read", |world| refreshes(world, bob, board, "large") > 0);
     let before = refreshes(&world, bob, board, "large");
     for letter in 0..100 {
@@ -78,7 +78,7 @@ fn an_open_board_is_copied_at_once_too() {
     let board = create_boards(&mut world, ann, group, 1)[0];
     world.open(bob, board);
     for asked in 1..=2 {
-        world.act(bob, |core| core.keep_current(board, true));
+        world.act(bob, |core| core.keep_current(board, true).unwrap());
         world.run_for(ms(3_000));
         assert_eq!(refreshes(&world, bob, board, "first"), asked);
     }
@@ -90,7 +90,7 @@ fn many_small_boards_are_not_read_four_to_a_round_trip() {
     let ([ann, bob], group) = team(&mut world);
     let boards = create_boards(&mut world, ann, group, 300);
     world.synced_list(bob, group);
-    world.act(bob, |core| boards.iter().for_each(|board| core.keep_current(*board, true)));
+    world.act(bob, |core| boards.iter().for_each(|board| core.keep_current(*board, true).unwrap()));
     let (mut most, began) = (0, world.now());
     while count_events(&world, bob, |event| matches!(event, Event::Refreshed { .. })) < boards.len() {
         most = most.max(world.device(bob).unshown_documents().count());

@@ -158,7 +158,7 @@ fn a_board_that_is_kept_current_can_be_read_offline_and_stays_unread() {
     let mut kept = create_boards(&mut world, ann, group, 10);
     let other = std::mem::replace(&mut kept[0], group.first_board());
     [ann, bob].into_iter().for_each(|device| world.close(device, group));
-    kept.iter().for_each(|board| world.act(bob, |core| core.keep_current(*board, true)));
+    kept.iter().for_each(|board| world.act(bob, |core| core.keep_current(*board, true).unwrap()));
     let has_given = |world: &World, id: BoardId, text: &str| {
         world.events(bob).iter().any(|event| {
             matches!(event, Event::Refreshed { board, update } if *board == id && String::from_utf8_lossy(update).contains(text))

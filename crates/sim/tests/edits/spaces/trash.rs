@@ -111,6 +111,18 @@ fn a_call_that_is_not_allowed_or_names_no_board_changes_nothing() {
 }
 
 #[test]
+fn no_unknown_board_is_renamed_and_no_purged_one_kept_current() {
+    let (mut world, [ann, _], group, [board, other]) = with_boards(Setup::new(16));
+    purge(&mut world, ann, &[board]);
+    lists(&mut world, ann, group);
+    let unknown = BoardId { group, key: BoardKey([7; 16]) };
+    assert_eq!(world.act(ann, |core| core.rename_board(unknown, "Ghost")), Err(Error::NoSuchBoard));
+    assert_eq!(world.act(ann, |core| core.keep_current(board, true)), Err(Error::Purged));
+    assert_eq!(world.act(ann, |core| core.keep_current(board, false)), Ok(()));
+    assert_eq!(lists(&mut world, ann, group), [vec![other], vec![]]);
+}
+
+#[test]
 fn a_purge_needs_the_feature_and_leaves_devices_of_release_0_7_behind_until_they_are_upgraded() {
     let features = Features::of_federation().without(Features::TEAMS);
     let (mut world, [ann, bob], group, [board, other]) = with_boards(Setup { features, ..Setup::new(3) });

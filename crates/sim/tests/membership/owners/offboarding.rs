@@ -73,7 +73,10 @@ fn it_waits_for_a_majority_across_restarts_and_says_where() {
     world.run_for(seconds(20));
     world.restart(company);
     assert_eq!(offboard(&mut world, company, leaver, heir), change);
-    assert_eq!(world.device(company).membership().groups_awaiting(change), groups);
+    assert_eq!(world.device(company).membership().groups_awaiting(change).unwrap(), groups);
+    let unknown =
+        world.device(company).membership().groups_awaiting(tessellate_device::membership::ChangeId(9_999));
+    assert_eq!(unknown.map_err(|error| error.code()), Err(tessellate_device::Code::NotFound));
     (2..5).for_each(|seat| world.start(relay(seat)));
     world.run_until("it has begun", |world| groups.iter().any(|group| !world.is_member(ann, *group)));
     world.power_off(company);
@@ -205,7 +208,7 @@ fn it_ends_although_nothing_follows_its_last_epoch() {
     });
     let change = offboard(&mut world, company, leaver, heir);
     world.run_until("the user is out", |world| role(world, company, group, leaver).is_none());
-    assert_eq!(world.device(company).membership().groups_awaiting(change), []);
+    assert_eq!(world.device(company).membership().groups_awaiting(change).unwrap(), []);
 }
 
 #[test]
