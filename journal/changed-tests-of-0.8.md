@@ -91,7 +91,7 @@ Another model reviewer read the later changes, commit by commit, and ran nothing
 | The expected failure `a_starved_node_saves_edits_promptly_…` | It skips seeds that fail its first half. | **Weaker,** after it failed in another way. It also skips a viewer's wait of over 1 s, which is more than its comment says. One seed still asserts that wait, where up to 35 did. |
 | `a_copy_from_the_last_session_…` | Its delay must happen in 15 of 20 seeds, not all. | Slightly weaker, after a failure. The seeds and the limit stand. |
 | The planted bug `bridged-edit-keeps-no-place` | None | **Dropped, since no script caught it.** So `a_bridged_edit_is_not_taken_for_lost_…` does not guard that line. The journal says so. |
-| The audit's rule that faults cost only time | A `sync` may exit with 1 after an overtaken set. | It follows the new, documented rule, and only for a device that left that key unconfirmed and was told. But every command of that device then prints the note that the excuse looks for, so **any later failure of its `sync` is excused**. The audit should discard the refused edit, and excuse one call. Other lost edits are still caught. |
+| The audit's rule that faults cost only time | A `sync` may exit with 1 after an overtaken set. | It follows the new, documented rule, and only for a device that left that key unconfirmed and was told. But every command of that device then prints the note that the excuse looks for, so **any later failure of its `sync` is excused**. Mended: the audit now discards the refused edit, and excuses one call. Other lost edits are still caught. |
 
 A model tester read the tests of offline sets and restores.
 

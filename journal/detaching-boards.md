@@ -37,8 +37,7 @@ The space names the group last, so a device that is lost halfway leaves the boar
 ## What is left
 
 - Subdocuments are boards whose keys derive from their group, so a board that has any is refused.
-- Someone who joins the space by a link is not added to followers, since no admin's device takes part.
-- If a leaver's device never comes back after its leave has committed, the user stays in the followers until an admin asks to remove it.
+- Other admins' devices now [finish departures and joins by link](bugs/followers-lag-their-space.md#nobody-finished-what-one-device-had-left), but only once one is online.
 - A move cannot be taken back. An admin with changed code can make an owned board read-only that way, and the owner must export it.
 
 ## Figures

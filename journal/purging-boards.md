@@ -27,6 +27,14 @@ A newcomer still fetches 16 bytes for each purged board, which is why a group ca
 At first any admin could, which undid the owner's 30 days to take back a deletion. Letting admins purge what has been in the trash for 30 days cannot be enforced: the trash is content, which relays do not see and any editor can date as it likes.
 Keeping purged boards for 30 days would need a third state at relays and an intent to undo it. The rule that was chosen is one comparison, and admins still have the trash.
 
+## A purge that waits
+
+A purge was signed at the call and sent whenever it could be. So one that waited offline, or for a majority, erased a board that a colleague had brought back and worked on meanwhile.
+Relays cannot judge that, since the trash is content. So the device notes which of the boards were in the trash at the call, syncs the index just before it signs, and is refused as `superseded` if one has left. That costs a sync of the index for each 2,048 boards.
+
+Purging the rest would be kinder to a long list, but a change has no way to say that it was done in part. A board that is brought back after the signing, or by a device that is offline, is still purged.
+The test is `a_purge_that_has_waited_erases_no_board_that_was_brought_back_meanwhile`.
+
 ## Devices of release 0.7
 
 They cannot read the intent. Waiting until all have said that they can would let one lost laptop block every purge, so a purge accepts version 6 and leaves them behind, as naming an owner does.

@@ -1,10 +1,13 @@
 # A deleted account's devices still write
 
-**Open.** A model tester found this with the command line and five local nodes. `a_device_of_an_ended_user_cannot_write_while_the_members_are_away` is expected to fail.
+**Fixed.** A model tester found this with the command line and five local nodes. `a_device_of_an_ended_user_cannot_write_while_the_members_are_away` shows it.
 
 A user with two devices ran `account delete` while no other member was online. Over 35 s later, when relays had erased its directory, `board set` on the second device noted that the account was deleted, and exited with 0. The members later saw that edit.
 
 A [deletion](../deleting-an-account.md) only lodges a leave in each group, and relays go by the roster until another member commits that. A revocation does not have this gap when the revoker has a seat, since it commits the removal itself.
-So a stolen device can alter a board after its user has ended the account, and the user can no longer revoke it. Revoking the other devices first avoids that.
+So a stolen device could alter a board after its user had ended the account, and the user could no longer revoke it.
 
-The deleting device could do so by itself: take its user's other seats out of each group before it asks to leave. That was not built.
+**Fix.** Beside each leave, the deleting device takes its user's other devices and link codes out of that group, and commits that itself. The account ends only afterwards. That costs one more epoch in each group, for a user with several devices.
+Having relays check the directory at each edit would have put another shard on every edit's path.
+
+**Limits.** The deleting device and the recovery key keep their seats until the leave commits. If a leave is refused after all, because the user has become the last admin meanwhile, the other devices stay out of that group.

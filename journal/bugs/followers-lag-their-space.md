@@ -18,18 +18,28 @@ An offboarding's removals belong to no change, so nothing waited for the followe
 
 The command line said that one of the user's devices had no seat. It now says that the user was added only in part, and exits with 1. `an_add_that_does_not_reach_a_detached_board_fails_and_names_it` shows it.
 
+## Nobody finished what one device had left
+
+A leaver whose device stayed away, and a user whose remover was lost between the two commits, stayed in the follower for good. Someone who joined by a link never got in, since no admin's device took part.
+
+Now each admin's device that enters a space's epoch with a departure or a join by a link passes that on too. It waits until 3 to 6 s after the epoch, so that it usually finds the work done, and then only reads the followers' rosters. The command line's `sync` waits for that.
+
+The danger is an admin that was long away. A removed colleague may since have become a guest, and a joiner may have been removed from the follower alone.
+
+| Option | Why not |
+|---|---|
+| The follower marks who has inherited a place | Every add would need a new field, and it says nothing of a joiner who was removed there. |
+| Only the committer of the space's epoch passes it on | It may be an editor, or the lost device. |
+| **The follower dates each user's last coming or going, and a later date there wins** | Chosen. It is one map in version 6 of the rules, which only followers fill. |
+
+A tie counts as later, so that a script can remove a colleague and add it as a guest within a second. The dates are those of two committers, so a guest who is added within their clocks' difference can be removed once more.
+A device's own add would pass for a guest's if the joiner has gone meanwhile, so it ignores the date of a user whom it has added.
+
 ## What is left
 
-All of these come from leaving the work to the one device that has changed the space.
-
-| Case | Test that is expected to fail |
-|---|---|
-| `group leave` says that it takes effect "even if you stop now". The space then drops the user, and the follower keeps it until its device has synced, which a short command may not wait for. A leaver with changed code stays for good. | `a_leaver_whose_device_stays_away_is_out_of_the_new_group` |
-| A remover's device is lost between the two commits. Nobody is told that the follower still has the user. | `so_is_a_user_whose_remover_is_lost_halfway` |
-| The interrupted add had already been asked for in the follower. It commits, and only the second look at the space undoes it. The Welcome has given the user the keys by then. | `nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment` |
-| No admin's device takes part in a join by a link. | `someone_who_joins_the_space_by_a_link_gets_its_detached_boards` |
-
-If a follower's roster marked the members who have inherited their place, any admin's device could compare the two rosters, which would mend all but the third. That one needs a removal to leave a record in a follower that does not list the user, so that an earlier add is superseded.
+- Until an admin's device is online, a leaver can read the follower. A device that skips that epoch, after a long absence or as a later admin, passes nothing on. Any admin can ask for the removal again.
+- A change of role or an add whose device is lost halfway is not finished by others.
+- An interrupted add that had already been asked for in the follower commits, and only the second look at the space undoes it. The Welcome has given the user the keys by then. A removal would have to leave a record in a follower that does not list the user. `nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment` is expected to fail.
 
 ## What held
 

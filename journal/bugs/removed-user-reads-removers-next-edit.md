@@ -53,3 +53,8 @@ The check had excused only a device that was told of three owners being down, an
 
 A model reviewer found three holes in that. It counted calls to fewer than three relays, counted a call as soon as it was sent, and kept calls from one removal to the next.
 It now counts only calls to a majority that have had their 2 s, needs three through two relays or fifteen through one, and forgets them at a removal that overlaps no other. Two relays' word that the cell has no majority counts too.
+
+## Seed 920000827
+
+The simulator's check was wrong. Three calls in a row, through two relays, had each been answered by only two, so the device let its edits go, as the limits above allow. The check then saw a liar's witness leave the liar, and counted it as the third answer. But the liar dropped that packet, and the device never got it.
+The check now counts a witness unless a tamperer drops it. Its limits are the same. Four relays had been up for 2.2 s when the first edit left: the device had left the relay that took its third call after 0.3 s, for the liar.
