@@ -11,9 +11,7 @@ use tessellate_wire::epoch::{
     Report, Subject,
 };
 use tessellate_wire::ids::{MAJORITY, RELAYS, SHARDS};
-use tessellate_wire::{
-    Features, Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode,
-};
+use tessellate_wire::{Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept};
@@ -190,23 +188,14 @@ impl Memory {
             tracing::error!(shards = ?emptied, "ignoring the vouch for these, since the disk has none of their votes");
         }
         let vouched = shards - &emptied;
-        let mut kept = Kept { shards: &vouched - &self.owned, owned_in: self.map_version, votes: None };
-        if host.federation().features.contains(Features::SAFEGUARDS) {
-            self.custody.note_once_whole(OnceWhole {
-                shards: vouched.clone(),
-                life: self.life(),
-                is_vouched: true,
-            });
-            kept.shards = &kept.shards - &self.custody.kept_shards();
-        } else {
-            // Nodes of release 0.6 cannot gather, so the word has to count unchecked.
-            kept.votes = Some(self.life());
-            if !self.is_whole() {
-                self.custody.inherited = &self.custody.inherited | &(&vouched & &self.owned);
-            }
-        }
-        if !kept.shards.is_empty() {
-            self.custody.keep(kept);
+        self.custody.note_once_whole(OnceWhole {
+            shards: vouched.clone(),
+            life: self.life(),
+            is_vouched: true,
+        });
+        let shards = &(&vouched - &self.owned) - &self.custody.kept_shards();
+        if !shards.is_empty() {
+            self.custody.keep(Kept { shards, owned_in: self.map_version, votes: None });
         }
         self.save(host);
         vouched
@@ -321,10 +310,7 @@ impl Memory {
             Subject::Group(group) => self.find_group(host, group),
             Subject::From(from) => self.find_page(host, from, &announcement.statement.shards),
         };
-        if matches!(subject, Subject::From(_))
-            && host.federation().features.contains(Features::SAFEGUARDS)
-            && self.doubts.is_sure(host.clock().unix_s)
-        {
+        if matches!(subject, Subject::From(_)) && self.doubts.is_sure(host.clock().unix_s) {
             host.send(peer, EpochPeerMessage::Unrestored { nonce: announcement.statement.nonce });
         }
         let known = self.ledger.all().cloned().collect();

@@ -398,7 +398,7 @@ impl Driver {
             id: home.id,
             pid: std::process::id(),
             run: self.run,
-            release: Some(Release::own()),
+            release: Release::own(),
             shards: home.shards(),
             edition: federation.edition(),
             boot: match self.boot {

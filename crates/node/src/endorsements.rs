@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_trust::toml_file;
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Features, Federation, Hash, RelayId, RelaySet, RelaySigned, Signable};
+use tessellate_wire::{Federation, Hash, RelayId, RelaySet, RelaySigned, Signable};
 
 use crate::mailbox::{Input, Mailbox};
 use crate::timers::ASK_FOR_ENDORSEMENTS_EVERY;
@@ -105,7 +105,6 @@ impl Endorsements {
 
     fn copy_notes(&self, home: &Home, relay: RelayId) -> anyhow::Result<()> {
         let (caller, federation) = (home.caller(), &home.charter.federation);
-        ensure!(federation.features.contains(Features::SAFEGUARDS), "nodes of release 0.6 keep none");
         let (nodes, keys_hash) = (&federation.operator(relay).nodes, federation.keys_hash());
         let answers = nodes.iter().flat_map(|node| caller.stance(relay, node, keys_hash));
         let stances = Vec::from_iter(answers.filter(|stance| stance.generation == federation.generation));

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Edition;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, NodeId, RelaySigner, Release, Shards};
+use tessellate_wire::{Charter, Features, NodeId, RelaySigner, Release, Shards};
 
 use crate::NodeFile;
 use crate::cluster::node_name;
@@ -59,6 +59,15 @@ impl Home {
             lacking.is_empty(),
             "the federation has turned on features that release {} lacks ({lacking}); start a release that has them",
             Release::own()
+        );
+        // No node turns it on by itself, since that would stop other operators' nodes of 0.6 for good.
+        ensure!(
+            charter.federation.features.contains(Features::SAFEGUARDS),
+            "this release needs the feature `safeguards`, which is off in {}. The node's data is as it was. Run release {}, \
+             have all five operators turn it on (`tessellate operator propose-features`), and upgrade then. If they \
+             have done so, give this node the newest federation file",
+            given_path.display(),
+            Release::OLDEST_PEER
         );
         let keys_path = dir.join(&config.keys);
         let signer = KeyFile::load(&keys_path)?.signer(&charter.federation).with_context(|| {

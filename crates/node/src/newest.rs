@@ -39,7 +39,7 @@ pub(crate) fn answer(request: &[u8]) -> Option<Bytes> {
     published.as_ref().filter(|(line, _)| request.starts_with(line.as_bytes())).map(|(_, it)| it.clone())
 }
 
-/// Its history is not verified. `None` if the relay is there and does not tell, as with release 0.6.
+/// Its history is not verified. `None` if the relay is there and does not tell.
 pub fn fetch(federation: &Federation, relay: RelayId, address: &str) -> anyhow::Result<Option<Charter>> {
     let mut addresses = in_turn(address.to_socket_addrs()?).into_iter();
     let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, ASK_FOR_NEWEST).ok());

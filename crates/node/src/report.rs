@@ -5,13 +5,13 @@ use std::net::{SocketAddr, TcpStream};
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_relay::Status;
 use tessellate_storage::ReadCounts;
 use tessellate_wire::charter::Edition;
-use tessellate_wire::{NodeId, Release, Shards};
+use tessellate_wire::{Features, NodeId, Release, Shards};
 
 use crate::timers::ADMIN_TIMEOUT;
 
@@ -27,8 +27,8 @@ pub struct Report {
     /// Drawn at each start. A node that restarts itself keeps its process id.
     #[serde(default)]
     pub run: u32,
-    /// `None` for one from before protocol 6.
-    pub release: Option<Release>,
+    #[serde(default)]
+    pub release: Release,
     pub shards: Shards,
     pub edition: Edition,
     /// What the node could prove about its disk when it started: first, current, unproven or lost.
@@ -151,17 +151,17 @@ impl Report {
     }
 
     pub(crate) fn read(as_sent: Value) -> anyhow::Result<Report> {
-        let mut report = Report::deserialize(&as_sent).with_context(|| {
+        let report = Report::deserialize(&as_sent).with_context(|| {
             format!(
                 "it is of a release that this one, {}, cannot read; use the node's own program",
                 Release::own()
             )
         })?;
-        // A release that does not say so knows no more than that it is repaired.
-        if as_sent["core"].get("is_level").is_none() {
-            report.core.is_level = report.core.is_repaired;
-            report.core.peers.iter_mut().for_each(|peer| peer.is_level = peer.is_repaired);
-        }
+        ensure!(
+            report.release.features.contains(Features::SAFEGUARDS),
+            "it is of a release before {0}, the oldest that this one runs beside; upgrade it with the program of {0} first",
+            Release::OLDEST_PEER
+        );
         Ok(Report { as_sent, ..report })
     }
 

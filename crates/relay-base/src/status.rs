@@ -19,8 +19,8 @@ pub struct Status {
     /// Is repaired, and can serve all that each of its peers held when the two last came into touch.
     #[serde(default)]
     pub is_level: bool,
-    /// The same, but for its bucket and for peers that are down. Release 0.6 does not say.
-    pub has_records_in_reach: Option<bool>,
+    /// The same, but for its bucket and for peers that are down.
+    pub has_records_in_reach: bool,
     /// Given up, and kept until their new owners have them.
     #[serde(default)]
     #[serde(with = "tessellate_wire::shards::as_ranges")]

@@ -7,7 +7,7 @@ use tessellate_storage::Store;
 use tessellate_wire::admission::AdmissionToken;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Features, Hash, NodeId, Refusal, RelayId, Shard, UserId};
+use tessellate_wire::{Hash, NodeId, Refusal, RelayId, Shard, UserId};
 
 use crate::owner::{Shared, charge_token};
 
@@ -44,8 +44,8 @@ fn tell(
     token: &AdmissionToken,
     user: UserId,
 ) {
-    let (own, is_known) = (cx.id, cx.federation.features.contains(Features::SAFEGUARDS));
-    for node in nodes.into_iter().filter(|node| is_known && *node != own) {
+    let own = cx.id;
+    for node in nodes.into_iter().filter(|node| *node != own) {
         cx.send(node, Lane::Control, &PeerMessage::Admitted { token: Box::new(token.clone()), user });
     }
 }

@@ -29,7 +29,7 @@ pub enum Scope {
 /// Those of this release. A number is never used again.
 pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF, SPARED_PEERS];
 
-const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
+const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Everyone };
 const BRIDGING: Feature = Feature { number: 1, name: "bridging", scope: Scope::Link };
 const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
 const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
@@ -37,7 +37,8 @@ const SPARED_PEERS: Feature = Feature { number: 4, name: "spared-peers", scope: 
 
 impl Features {
     pub const NONE: Features = Features(0);
-    /// The fixes of release 0.7 that change what relays store or vote on.
+    /// The fixes of release 0.7 that change what relays store or vote on. A node starts only once it is on, which keeps
+    /// out the nodes and devices of releases before [`Release::OLDEST_PEER`].
     pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
     /// Relays keep embargoes, so that an add need not wait for snapshots.
     pub const TEAMS: Features = Features::one(TEAMS.number);
@@ -148,6 +149,9 @@ pub struct Release {
 }
 
 impl Release {
+    /// The oldest that this one runs beside. What any earlier one has stored still opens.
+    pub const OLDEST_PEER: &str = "0.7";
+
     /// The one that this program is of.
     pub fn own() -> Release {
         let version = [

@@ -20,7 +20,7 @@ pub enum RepairMessage {
         in_bucket: Option<InBucket>,
         /// So many more answers follow, with the next ids, each with the next page of the one topic.
         further: u8,
-        /// Of the bucket's service, since two can each have a bucket of one name. Release 0.6 does not tell it.
+        /// Of the bucket's service, since two can each have a bucket of one name.
         #[serde(default)]
         endpoint: Option<Hash>,
     },

@@ -10,7 +10,7 @@ use tessellate_storage::Store;
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
-use tessellate_wire::{Features, NodeId, Shard, Shards};
+use tessellate_wire::{NodeId, Shard, Shards};
 
 use super::Owner;
 
@@ -27,11 +27,8 @@ impl<S: Store> Owner<S> {
         self.run_epochs(|epochs, host| shards = epochs.vouch(host, &shards));
         let (filling, store) = (&mut self.follower.filling, &mut self.shared.store);
         // Where an owner's votes are checked against every other disk, so are its records.
-        if self.shared.cx.federation.features.contains(Features::SAFEGUARDS) {
-            filling.note_vouched(store, &(&shards & &self.shared.cx.shards));
-            shards = &shards - &self.shared.cx.shards;
-        }
-        filling.note_filled(store, &shards);
+        filling.note_vouched(store, &(&shards & &self.shared.cx.shards));
+        filling.note_filled(store, &(&shards - &self.shared.cx.shards));
     }
 
     /// Earlier releases left behind the shards that a node gave up. Those are erased only after a handover too.

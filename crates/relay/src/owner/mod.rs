@@ -566,7 +566,7 @@ impl<S: Store> Owner<S> {
             can_vote: self.shared.epochs.can_vote() && !self.troubles().lacks_votes,
             is_disk_stuck: self.shared.when_synced.is_stuck(self.shared.cx.now()),
             is_disk_slow: self.troubles().has_slow_disk,
-            has_records_in_reach: Some(self.has_records_in_reach()),
+            has_records_in_reach: self.has_records_in_reach(),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
             wait: self.shared.cx.ladder.usual_strain(),
@@ -644,8 +644,7 @@ impl<S: Store> Owner<S> {
                 self.peer_reads.queue_changes(from, ask, fill)
             }
             RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further, endpoint } => {
-                let in_bucket =
-                    in_bucket.filter(|_| endpoint.is_none() || endpoint == self.shared.bucket.endpoint);
+                let in_bucket = in_bucket.filter(|_| endpoint == self.shared.bucket.endpoint);
                 self.shared.tell_of_lost_objects(from, id, &cursors);
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket, further);
             }

@@ -107,7 +107,8 @@ pub struct Setup {
     pub is_tracing: bool,
     /// Whether `group_of` calls `create_group`, and not `create_group_with`. Scripts are run both ways.
     pub founds_alone: bool,
-    /// Those that the federation is formed with. One that release 0.6 formed has none.
+    /// Those that the federation is formed with. With none, devices found groups under older rules, as they do beside
+    /// relays of 0.7 that have yet to turn on `safeguards`.
     pub features: Features,
 }
 

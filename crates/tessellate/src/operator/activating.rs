@@ -100,7 +100,7 @@ impl Evidence {
                 "{} is of another federation",
                 report.name
             );
-            releases.extend(report.release.map(|release| (report.id, release)));
+            releases.insert(report.id, report.release);
             releases.extend(report.trunks.iter().filter_map(|trunk| Some((trunk.node, trunk.release?))));
         }
         Ok(releases)

@@ -267,7 +267,7 @@ fn consult_nodes(files: SeatFiles, evidence: &activating::Evidence) -> anyhow::R
 /// The first look keeps an operator from binding itself to a proposal that has already lost.
 fn sign_unrivalled(fleet: &Fleet, amendment: &Amendment, is_checked: bool) -> anyhow::Result<Signature> {
     let caller = fleet.caller();
-    // Nodes of release 0.6 can neither note an endorsement nor tell of one.
+    // Nodes of release 0.7 pass endorsements on only once it is on.
     if !caller.charter.federation.features.contains(Features::SAFEGUARDS) || !is_checked {
         let signature = fleet.seat.endorse(amendment)?;
         rivals::tell_relays(&caller, amendment);

@@ -8,7 +8,7 @@ use tessellate_node::trunk::Caller;
 use tessellate_wire::federation::NodeInfo;
 
 use super::fleet::{Fleet, Whereabouts};
-use super::status::{obstacle_after_restart, obstacle_to_remedy, release, wait_until_safe};
+use super::status::{obstacle_after_restart, obstacle_to_remedy, wait_until_safe};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -59,6 +59,6 @@ fn restart(caller: &Caller, node: &NodeInfo, longest: Duration) -> anyhow::Resul
         Ok(report)
     };
     let report = wait_until_safe(fetch, obstacle_after_restart, longest)?;
-    output::progress(format!("restarted {}, which runs {}", report.name, release(report.release)));
+    output::progress(format!("restarted {}, which runs {}", report.name, report.release));
     Ok(())
 }

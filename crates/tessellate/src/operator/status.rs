@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tessellate_node::Report;
 use tessellate_node::trunk::NewerKey;
 use tessellate_trust::FederationFile;
+use tessellate_wire::Features;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{Features, NodeId, Release};
 
 use super::fleet::{Answer, Fleet, NodeSettings, Whereabouts};
 use crate::output;
@@ -179,15 +179,8 @@ pub fn obstacle_to_move(report: &Report) -> Option<String> {
 
 /// What the node has left to do after the last change of its shards.
 pub fn own_obstacle(report: &Report) -> Option<String> {
-    let (core, is_sibling) = (&report.core, |node: NodeId| node.relay == report.id.relay);
-    // It never becomes level with a peer that is down. Release 0.6 leaves it to this command to work that out.
-    let lacks_only_silent_peers = core.is_repaired
-        && core.topics_to_repair == 0
-        && core.peers.iter().any(|peer| !peer.is_up)
-        && core.peers.iter().all(|peer| !peer.is_up || peer.lag.is_some() || is_sibling(peer.node));
     // A full node cannot catch up, and giving up shards is its remedy. Their new owner fetches the rest from the peers.
-    let has_caught_up = core.has_records_in_reach.unwrap_or(core.is_level || lacks_only_silent_peers)
-        || report.is_disk_nearly_full;
+    let has_caught_up = report.core.has_records_in_reach || report.is_disk_nearly_full;
     unfinished_duty(report).or_else(|| (!has_caught_up).then(|| repair(report)))
 }
 
@@ -269,8 +262,7 @@ fn repair(report: &Report) -> String {
         "done".into()
     } else if report.is_disk_nearly_full {
         "cannot catch up while its disk is nearly full".into()
-    } else if let Some(obstacle) = bucket_obstacle(report).filter(|_| core.has_records_in_reach == Some(true))
-    {
+    } else if let Some(obstacle) = bucket_obstacle(report).filter(|_| core.has_records_in_reach) {
         obstacle
     } else {
         format!("{} topics known to be left", core.topics_to_repair)
@@ -278,13 +270,9 @@ fn repair(report: &Report) -> String {
     format!("{left}, {} records fetched", core.records_repaired)
 }
 
-pub fn release(release: Option<Release>) -> String {
-    release.map_or("0.5.0 or earlier".into(), |release| release.to_string())
-}
-
 fn features(report: &Report) -> String {
     let on = report.edition.features;
-    let off = Features::of_federation().shared_with(report.release.unwrap_or_default().features).without(on);
+    let off = Features::of_federation().shared_with(report.release.features).without(on);
     if off.is_empty() { format!("on: {on}") } else { format!("on: {on}; still off: {off}") }
 }
 
@@ -317,7 +305,7 @@ fn print_nodes(answers: &[Answer<Report>]) -> anyhow::Result<()> {
             &report.core.sessions.to_string(),
             &HumanBytes(report.stored_bytes).to_string(),
             &HumanBytes(report.disk_free_bytes).to_string(),
-            &release(report.release),
+            &report.release.to_string(),
             &obstacle.map_or(state.clone(), |obstacle| format!("{state}; {obstacle}")),
         ])
     }))
@@ -332,7 +320,7 @@ fn print_node(report: &Report) -> anyhow::Result<()> {
     };
     let rows = [
         ("node", format!("{}, shards {:?}", report.name, report.shards)),
-        ("release", release(report.release)),
+        ("release", report.release.to_string()),
         ("state", state(report)),
         (
             "running",

@@ -8,7 +8,7 @@ use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Object, RepairMessage, TopicPage};
-use tessellate_wire::{Features, Map, NodeId, RelaySet, Time, Topic};
+use tessellate_wire::{Map, NodeId, RelaySet, Time, Topic};
 
 use super::Call;
 use super::cache::AtHand;
@@ -255,12 +255,6 @@ impl<S: Store> Shared<S> {
             && self.bucket.doubts.has_sought_in_vain(topic)
             && !self.bucket.failing.contains(&Call::Get)
             && self.epochs.restored_unix_s().is_some()
-            && self
-                .cx
-                .peers
-                .get(asker)
-                .and_then(|peer| peer.release)
-                .is_some_and(|release| release.features.contains(Features::SAFEGUARDS))
         {
             self.cx.send(asker, Lane::Bulk, &PeerMessage::Repair(RepairMessage::LostToo { id }));
         }

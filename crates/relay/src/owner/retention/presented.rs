@@ -11,7 +11,6 @@ use tessellate_group::{Role, Roster};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
-use tessellate_wire::release::Features;
 use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Map, Topic, UserId};
 
 use super::snapshot_list::{Snapshot, Snapshots};
@@ -127,9 +126,8 @@ impl<S: Store> Shared<S> {
         self.is_admin(board.group, author) || statement.find_in(offered, &self.cx.federation).is_some()
     }
 
-    /// A node of an earlier release would take them for this one's word that they are confirmed.
     pub(super) fn presentations_for_peer<'a>(&self, board: BoardId, listed: &'a Snapshots) -> Vec<&'a [u8]> {
-        if !self.cx.federation.features.contains(Features::SAFEGUARDS) || listed.0.is_empty() {
+        if listed.0.is_empty() {
             return Vec::new();
         }
         let mut presented = listed.presented(&self.store.logs(&Topic::Board(board)));

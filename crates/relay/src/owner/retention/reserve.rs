@@ -10,7 +10,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Features, Map, Refusal, RelayId, RelaySet, Set, Time, Topic};
+use tessellate_wire::{Map, Refusal, RelayId, RelaySet, Set, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::repair::claims::raise;
@@ -126,7 +126,7 @@ impl Reserve {
                 self.note(shared, topic, is_new);
             }
         }
-        if self.tellers.insert(teller) && shared.cx.federation.features.contains(Features::SAFEGUARDS) {
+        if self.tellers.insert(teller) {
             Table::Repairing.put(&mut shared.store, TELLERS_ROW, &self.tellers);
         }
         if self.told.insert(topic) {
@@ -167,9 +167,7 @@ impl Reserve {
     /// The topic's row has all that was offered, or else no heads. Older ones would end its gap too soon.
     fn note<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic, is_new: bool) {
         let (store, heads) = (&mut shared.store, &self.offered[&topic]);
-        if self.noted_bytes < NOTES_SHARE_BYTES
-            && shared.cx.federation.features.contains(Features::SAFEGUARDS)
-        {
+        if self.noted_bytes < NOTES_SHARE_BYTES {
             // A new topic gets its row in any case, and the list's length bounds those.
             let bytes = codec::size_of(heads) + if is_new { 0 } else { RUN_BYTES };
             self.noted_bytes += if self.is_reached { bytes } else { 0 };

@@ -13,7 +13,7 @@ use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::records_under;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{BlobId, BoardId, BoardKey, Features, GroupId, Map, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Map, Time, Topic};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::{Access, Caller};
@@ -454,15 +454,13 @@ fn pick_a_writer(
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
         let may_second = shared.seconders(board, *author, snapshot.is_presented);
         callers.retain(|caller| may_second(caller.device));
-        // A newcomer could only repeat it, and one of release 0.6 cannot read it.
+        // A newcomer could only repeat it.
         if snapshot.is_presented && callers.iter().any(|caller| caller.device == *author) {
             callers.retain(|caller| caller.device == *author);
         }
-        // Release 0.6 takes an author's own confirmation only in the first two cases.
         let may_ask_author = shared.group(board.group).standing.is_some_and(|it| it.writers == 1)
             || snapshot.notice.is_urgent
-            || (shared.cx.federation.features.contains(Features::SAFEGUARDS)
-                && callers.iter().all(|caller| caller.device == *author));
+            || callers.iter().all(|caller| caller.device == *author);
         callers.retain(|caller| may_ask_author || caller.device != *author);
     }
     shared.prefer_for_new_round(board, unconfirmed, &mut callers);
