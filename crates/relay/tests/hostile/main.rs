@@ -3,7 +3,7 @@
 
 mod arena;
 #[allow(dead_code)]
-#[path = "../epochs/device.rs"]
+#[path = "../../../epochs/tests/epochs/device.rs"]
 mod device;
 mod from_devices;
 mod from_peers;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
+use tessellate_epochs::{Access, Caller, Epochs, JobDone};
 use tessellate_group::{Action, Intent, Member, Progress, Role};
-use tessellate_relay::Boot;
-use tessellate_relay::epochs::{Access, Caller, Epochs, JobDone};
+use tessellate_relay_base::Boot;
 use tessellate_storage::MemoryStore;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::federation::{NodeInfo, Operator};

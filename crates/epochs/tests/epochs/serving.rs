@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tessellate_group::{Action, Status};
-use tessellate_relay::Boot;
+use tessellate_relay_base::Boot;
 use tessellate_wire::epoch::{Certificate, Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, Voted};
 use tessellate_wire::{Hash, RelaySigned, RelaySigner};
 

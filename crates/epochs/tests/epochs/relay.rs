@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessellate_relay::Limits;
-use tessellate_relay::epochs::{Caller, Epochs, Host, Job};
+use tessellate_epochs::{Caller, Epochs, Host, Job};
+use tessellate_relay_base::Limits;
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_relay::Boot;
+use tessellate_relay_base::Boot;
 use tessellate_wire::epoch::{
     Accept, Assented, Choice, Claim, EpochPeerMessage, PastVote, Proposal, Value, Voted,
 };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{Action, Intent, Status};
-use tessellate_relay::Boot;
+use tessellate_relay_base::Boot;
 use tessellate_wire::epoch::{Ballot, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, RoundMark};
 use tessellate_wire::{StreamId, Time};
 

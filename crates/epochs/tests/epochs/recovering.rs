@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tessellate_relay::Boot;
-use tessellate_relay::epochs::LONG_SILENCE;
+use tessellate_epochs::LONG_SILENCE;
+use tessellate_relay_base::Boot;
 use tessellate_storage::MemoryStore;
 use tessellate_wire::epoch::{Choice, EpochPeerMessage};
 use tessellate_wire::federation::NodeInfo;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tessellate_consensus::is_valid_certificate;
-use tessellate_relay::Boot;
+use tessellate_relay_base::Boot;
 use tessellate_wire::epoch::{
     Certificate, Choice, Epoch, EpochPeerMessage, EpochRequest, Incarnations, Voted,
 };
