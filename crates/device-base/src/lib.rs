@@ -1,13 +1,17 @@
-//! What the parts of a device share: its stored rows, what is due when, and the codes of failures.
+//! What the parts of a device share: its stored rows, its place in each log, what is due when, and the codes of failures.
 //!
 //! The door is [`rows::Rows`], through which every part reads and writes the [`Store`].
 
 pub mod agenda;
 pub mod census;
 mod code;
+pub mod cursor;
 mod mirror;
+pub mod purged;
 pub mod question;
+pub mod renaming;
 pub mod rows;
+pub mod seeking;
 mod store;
 pub mod timers;
 

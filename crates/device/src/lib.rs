@@ -21,12 +21,10 @@ mod learned_charter;
 mod moves;
 mod outbox;
 mod own_removals;
-mod purged;
 mod reading;
 mod refusals;
 mod salvage;
 mod sealing;
-mod seeking;
 mod upgrade;
 
 pub use attachment_cache::keys_of_unfinished_downloads;
@@ -61,7 +59,7 @@ pub use sealing::unseal;
 pub use tessellate_device_base::{
     Batch, Change, Code, KeyRange, MemoryStore, Mirror, Pair, Store, StoreError, is_chunk_key, is_content_key,
 };
-use tessellate_device_base::{agenda, rows, timers};
+use tessellate_device_base::{agenda, purged, rows, seeking, timers};
 use tessellate_document::{self as document, blob_name};
 use tessellate_link::{self as link, calendar, carrier};
 pub use tessellate_link::{ConnectionId, Connectivity, MoveReason, Output};

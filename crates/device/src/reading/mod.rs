@@ -1,7 +1,6 @@
 //! Reading any topic from a relay that may be behind or lying. Boards, blobs and mail build on it.
 
 pub mod closed_boards;
-pub mod cursor;
 pub mod dormant;
 pub mod exchange;
 pub mod feed;
@@ -12,8 +11,9 @@ pub mod mailbox;
 pub mod news;
 mod page_size;
 mod prompts;
-pub mod renaming;
 pub mod subscriptions;
 mod synced;
 mod timers;
 pub mod witnesses;
+
+pub use tessellate_device_base::{cursor, renaming};

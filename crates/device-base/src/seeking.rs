@@ -10,7 +10,7 @@ use tessellate_wire::Topic;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Header;
 
-use crate::reading::cursor::{Arrival, Cursor};
+use crate::cursor::{Arrival, Cursor};
 
 /// After so many pages without the chunk that was sought, the logs are read in order until it comes.
 const GUESSES: u32 = 8;
@@ -20,7 +20,7 @@ const PAST_THE_END: u64 = 1 << 32;
 const MOST_IN_A_PAGE: usize = 128;
 
 #[derive(Default)]
-pub(crate) struct Seeking {
+pub struct Seeking {
     /// By reader.
     pub wanted: BTreeMap<u64, Range<u64>>,
     /// All chunks, if they are wanted with no reader.

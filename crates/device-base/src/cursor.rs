@@ -9,18 +9,18 @@ use tessellate_wire::retired::is_mark;
 use tessellate_wire::{BoardId, Hash, Topic};
 
 use crate::Store;
-use crate::reading::renaming::Renaming;
+use crate::renaming::Renaming;
 use crate::rows::{Rows, Table};
 
 /// Of this many relays, one tells the truth.
-pub(crate) const WITH_ONE_HONEST: usize = 2;
+pub const WITH_ONE_HONEST: usize = 2;
 
 /// Where a record lies: its log, and the number of records up to and including it.
-pub(crate) type Place = (LogId, u64);
+pub type Place = (LogId, u64);
 
 /// A record that the cursor has just passed.
 #[derive(Clone)]
-pub(crate) struct Arrival {
+pub struct Arrival {
     pub record: Bytes,
     pub digest: Hash,
     pub place: Place,
@@ -28,7 +28,7 @@ pub(crate) struct Arrival {
 
 /// How a head that some relay names relates to what the device has read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Relation {
+pub enum Relation {
     /// The device has read exactly that prefix.
     Read,
     /// It lies in the confirmed part of the log, whose hashes are forgotten.
@@ -39,7 +39,7 @@ pub(crate) enum Relation {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Cursor {
+pub struct Cursor {
     logs: Vec<Log>,
     /// The logs and marks that a snapshot has retired. They are read, and are named only to a relay that names them.
     retired: BTreeMap<LogId, Log>,

@@ -15,7 +15,7 @@ pub(crate) enum TrashCheck {
 }
 
 #[derive(Default)]
-pub(crate) struct Purged {
+pub struct Purged {
     by_group: Map<GroupId, Set<BoardKey>>,
     /// Those that may still have rows.
     copies: BTreeSet<BoardId>,

@@ -5,11 +5,11 @@
 
 use tessellate_wire::log::{Head, Heads, LogId, head_of};
 
-use crate::reading::cursor::{Cursor, Relation};
+use crate::cursor::{Cursor, Relation};
 
 /// Exchanges of two names, in order. So no two logs ever end under one.
 #[derive(Debug, Default)]
-pub(crate) struct Renaming(Vec<(LogId, LogId)>);
+pub struct Renaming(Vec<(LogId, LogId)>);
 
 /// How likely a log that the device has read is to be one of the relay's. The fields are in order of weight.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
