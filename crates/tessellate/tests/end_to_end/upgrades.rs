@@ -73,7 +73,7 @@ fn status_works_against_nodes_of_0_7_and_later_and_says_what_to_do_with_an_older
         let status =
             |options| operator(&relays.cluster.dir, &format!("status --config other.toml {options}"));
         let Some(release) = release else {
-            status("").expect_failure("upgrade it with the program of 0.7 first");
+            status("--json").expect_failure("upgrade it with the program of 0.7 first");
             continue;
         };
         assert!(status("--wait 5").expect(0).contains(release));
