@@ -8,7 +8,7 @@ use crate::Store;
 use crate::rows::{Rows, Table, parse_board};
 
 /// Reading a group's trash afresh for a purge, since a board may have been brought back while that waited.
-pub(crate) enum TrashCheck {
+pub enum TrashCheck {
     Due,
     Syncing,
     Read { at: Time, trashed: Set<BoardKey> },
