@@ -55,5 +55,5 @@ Gone are the nodes' ten tests of `safeguards` (among them the unchecked vouch), 
 
 A third of the simulator's seeds still start with no feature. No real node of 0.8 runs so, but it is how they get groups under version 4 of the rules, and devices that believe the feature off.
 
-So deleting did not bring `device` and `relay` under 28,000 lines. Moving did. The acceptor's tests (1,894 lines) use only `epochs`, and now lie there. Cursors, their renaming and seeking, and the list of purged boards (748 lines) use only rows, and went to `device-base`.
+So deleting did not bring `device` and `relay` under 28,000 lines. Moving did. The acceptor's tests (1,894 lines) use only `epochs`, and now lie there. Cursors, their renaming and seeking, compression and three kinds of row (about 900 lines) use nothing else of the device, and went to `device-base`.
 We first meant to move the store's encryption, but it returns the device's `Error`, which is public.

@@ -5,7 +5,10 @@
 pub mod agenda;
 pub mod census;
 mod code;
+pub mod compression;
 pub mod cursor;
+pub mod learned_charter;
+pub mod listed;
 mod mirror;
 pub mod purged;
 pub mod question;

@@ -14,6 +14,7 @@ use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, 
 
 use crate::Store;
 use crate::blob_name::{Name, passes_check, proved_data};
+pub use crate::compression::MAX_BLOB_BYTES;
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
 use crate::membership::{Authority, Host};
@@ -25,8 +26,6 @@ use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::seeking::Seeking;
 use crate::timers::ABSENT_FOR;
 
-/// The largest attachment, edit or snapshot.
-pub const MAX_BLOB_BYTES: usize = 1 << 30;
 /// A session that ends takes an unfinished chunk with it, so each should be a small share of its blob.
 const WANTED_CHUNKS: usize = 16;
 /// A blob of this size has chunks of the largest.

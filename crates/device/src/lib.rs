@@ -8,7 +8,6 @@
 mod attachment_cache;
 mod blob;
 mod board;
-mod compression;
 mod config;
 mod context;
 mod device;
@@ -17,7 +16,6 @@ mod encrypted;
 mod error;
 mod event;
 mod fragment;
-mod learned_charter;
 mod moves;
 mod outbox;
 mod own_removals;
@@ -59,7 +57,7 @@ pub use sealing::unseal;
 pub use tessellate_device_base::{
     Batch, Change, Code, KeyRange, MemoryStore, Mirror, Pair, Store, StoreError, is_chunk_key, is_content_key,
 };
-use tessellate_device_base::{agenda, purged, rows, seeking, timers};
+use tessellate_device_base::{agenda, compression, learned_charter, purged, rows, seeking, timers};
 use tessellate_document::{self as document, blob_name};
 use tessellate_link::{self as link, calendar, carrier};
 pub use tessellate_link::{ConnectionId, Connectivity, MoveReason, Output};

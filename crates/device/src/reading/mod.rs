@@ -5,7 +5,6 @@ pub mod dormant;
 pub mod exchange;
 pub mod feed;
 pub mod holdings;
-pub mod listed;
 pub mod lists;
 pub mod mailbox;
 pub mod news;
@@ -16,4 +15,4 @@ mod synced;
 mod timers;
 pub mod witnesses;
 
-pub use tessellate_device_base::{cursor, renaming};
+pub use tessellate_device_base::{cursor, listed, renaming};

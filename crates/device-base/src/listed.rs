@@ -7,7 +7,7 @@ use crate::Store;
 use crate::rows::{Rows, Table, or_default};
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Listed {
+pub struct Listed {
     /// Zero if unknown.
     pub edited_unix_s: u64,
     pub listed_by: RelaySet,

@@ -7,7 +7,8 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use rand::RngExt;
 use tessellate_wire::Rng;
 
-use crate::blob::MAX_BLOB_BYTES;
+/// The largest attachment, edit or snapshot.
+pub const MAX_BLOB_BYTES: usize = 1 << 30;
 
 /// Content expands to at most this many times its size, so a group's quota also bounds its members' memory.
 const MAX_RATIO: usize = 16;
@@ -16,12 +17,12 @@ const BLUR_PART: usize = 32;
 const LEAST_BLUR_BYTES: usize = 256;
 
 /// Pads what would expand by more than readers allow.
-pub(crate) fn compress(content: &[u8], level: u8) -> Vec<u8> {
+pub fn compress(content: &[u8], level: u8) -> Vec<u8> {
     compress_apart(content, &[], level)
 }
 
 /// The same, in parts that end at these rising offsets. No part's size depends on what another holds.
-pub(crate) fn compress_apart(content: &[u8], ends: &[usize], level: u8) -> Vec<u8> {
+pub fn compress_apart(content: &[u8], ends: &[usize], level: u8) -> Vec<u8> {
     let mut compressor = CompressorOxide::new(create_comp_flags_from_zip_params(level.into(), 0, 0));
     let (mut compressed, mut start) = (Vec::new(), 0);
     let parts = ends.iter().filter(|_| level > 0).map(|end| (*end, TDEFLFlush::Full));
@@ -38,7 +39,7 @@ pub(crate) fn compress_apart(content: &[u8], ends: &[usize], level: u8) -> Vec<u
 }
 
 /// Pads by chance what is made again and again, since its size shows how much of one author's text is alike.
-pub(crate) fn blur_size(mut compressed: Vec<u8>, level: u8, rng: &mut Rng) -> Vec<u8> {
+pub fn blur_size(mut compressed: Vec<u8>, level: u8, rng: &mut Rng) -> Vec<u8> {
     if level == 0 {
         return compressed;
     }
@@ -49,7 +50,7 @@ pub(crate) fn blur_size(mut compressed: Vec<u8>, level: u8, rng: &mut Rng) -> Ve
 }
 
 /// `None` if it is malformed, or expands past the bounds.
-pub(crate) fn expand(compressed: &[u8]) -> Option<Vec<u8>> {
+pub fn expand(compressed: &[u8]) -> Option<Vec<u8>> {
     let limit = compressed.len().saturating_mul(MAX_RATIO).min(MAX_BLOB_BYTES);
     decompress_to_vec_with_limit(compressed, limit).ok()
 }

@@ -5,13 +5,13 @@ use tessellate_wire::Charter;
 use crate::Store;
 use crate::rows::{Rows, Table};
 
-/// Follows the table's letter in the key. An [upgrade](crate::upgrade) converts the earlier forms.
+/// Follows the table's letter in the key. An upgrade converts the earlier forms.
 const FORM: u8 = 3;
 
-pub(crate) fn load(rows: &Rows<impl Store>) -> Option<Charter> {
+pub fn load(rows: &Rows<impl Store>) -> Option<Charter> {
     rows.get(&Table::Charter.of(&FORM))
 }
 
-pub(crate) fn store(rows: &mut Rows<impl Store>, charter: &Charter) {
+pub fn store(rows: &mut Rows<impl Store>, charter: &Charter) {
     rows.put(Table::Charter.of(&FORM), charter);
 }
