@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use tessellate_sdk::{Enrolment, Role, generate_recovery_key};
 use tessellate_wire::{BoardId, GroupId, RelayId};
 use tokio::sync::mpsc;
@@ -195,9 +197,11 @@ impl Team {
         let members = founders.clone().chain(linked);
         let join = |device: usize| {
             let handle = self.devices[device].client.group(group.id());
-            step("joining a group", async move { handle.joined().await })
+            async move { handle.joined().await }
         };
-        try_join_all(members.map(join)).await?;
+        // Thousands of joins share this machine's processors, so only a pause among them shows that one is stuck.
+        let mut joins = FuturesUnordered::from_iter(members.map(join));
+        while step("joining a group", joins.try_next()).await?.is_some() {}
         self.run.groups.fetch_add(1, Relaxed);
         Ok(group.id())
     }
