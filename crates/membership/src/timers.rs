@@ -45,7 +45,8 @@ pub const VOTES_WITHIN: Duration = Duration::from_secs(8);
 pub const PAUSE_AFTER_MENDING: Duration = Duration::from_secs(600);
 /// Members may rotate to fill a tree's gaps. Newcomers have joined by then.
 pub const FILL_DELAY: Duration = Duration::from_secs(10);
-/// Each puts that off at random by up to this for every seat, which makes about one rotation in this time.
+/// Each puts that off at random by up to this for every seat, which makes about one rotation in this time at
+/// the brisk pace.
 pub const FILL_INTERVAL: Duration = Duration::from_secs(3);
 /// A large group has had no epoch for one to two times this: its state is written.
 pub const LULL: Duration = Duration::from_secs(3);

@@ -7,6 +7,7 @@ use tessellate_wire::{DeviceId, Hash};
 
 use super::kept_epochs::{keep_epoch, kept_epoch};
 use super::replica::Rejected;
+use super::upkeep::Pace;
 use super::{Context, Group};
 use crate::{Event, Status};
 
@@ -101,7 +102,7 @@ impl Group {
         context.events.push_back(Event::Joined { group });
         self.announce(context, false);
         self.handle_seated(context);
-        self.plan_filling(context);
+        self.plan_filling(context, Pace::Brisk);
         self.open_mailed_links(context);
         self.review();
     }
@@ -149,7 +150,7 @@ impl Group {
         self.report_lapsed_leave(context, transition);
         self.review();
         if !transition.access.is_empty() || transition.mends_keys {
-            self.plan_filling(context);
+            self.plan_filling(context, Pace::Gentle);
         }
         if status != Status::Member {
             self.handle_unseated(context, transition.epoch);

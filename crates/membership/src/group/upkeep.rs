@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessellate_group::{Action, Member, PackageKind};
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{Time, UserId};
 
@@ -21,6 +22,17 @@ use crate::timers::{FILL_DELAY, FILL_INTERVAL};
 pub const WIDE_GAP_KEYS: usize = 32;
 /// Each such rotation costs every member an epoch, so a gap must also be this large a part of the group.
 const WIDE_GAPS_PER_GROUP: usize = 10;
+/// A commit in a blank tree has 82 bytes for each seat, so a gentle pace costs each member about 3 kB a second.
+const SEATS_AT_FULL_PACE: u32 = 200;
+
+/// How quickly devices fill their group's tree.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pace {
+    /// They have just been seated, as a whole new group is.
+    Brisk,
+    /// The group is in use, and its edits wait behind each epoch. More changes may blank the tree again.
+    Gentle,
+}
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -79,24 +91,27 @@ impl Group {
         self.wish(context, Goal::Rotate, None);
     }
 
-    pub(super) fn plan_filling(&mut self, context: &mut Context) {
-        if context.settings.rotate_after.is_some()
-            && self.upkeep.fill_at.is_none()
-            && let Some(member) =
-                self.member(context.host, context.account).filter(|member| has_wide_gap(member))
-        {
-            let wait = up_to(FILL_INTERVAL * member.roster().seats().count() as u32, context.host.rng());
-            self.upkeep.fill_at = Some(context.host.clock().now + FILL_DELAY + wait);
-        }
+    /// Replaces any earlier plan.
+    pub(super) fn plan_filling(&mut self, context: &mut Context, pace: Pace) {
+        let member = context.settings.rotate_after.and_then(|_| self.member(context.host, context.account));
+        let seats = member.filter(|it| has_wide_gap(it)).map(|it| it.roster().seats().count() as u32);
+        self.upkeep.fill_at = seats.map(|seats| {
+            let slowing = if pace == Pace::Gentle { seats.div_ceil(SEATS_AT_FULL_PACE) } else { 1 };
+            let wait = up_to(FILL_INTERVAL * seats * slowing, context.host.rng());
+            context.host.clock().now + FILL_DELAY + wait
+        });
     }
 
     pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
-        let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
-        if is_fill_due
-            && self.wishes.is_empty()
-            && self.member(context.host, context.account).is_some_and(has_wide_gap)
-        {
-            self.rotate_on_schedule(context);
+        if self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some() {
+            // The relays that are left have enough to do.
+            if context.host.reachable().len() < RELAYS {
+                self.plan_filling(context, Pace::Gentle);
+            } else if self.wishes.is_empty()
+                && self.member(context.host, context.account).is_some_and(has_wide_gap)
+            {
+                self.rotate_on_schedule(context);
+            }
         }
         // A group could never take back a handover that turns out to be superseded.
         let is_sure = !context.account.confirming.is_in_doubt(&context.account.directory);

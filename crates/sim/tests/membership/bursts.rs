@@ -174,6 +174,36 @@ fn first_removal_bytes_once_filled(seed: u64) -> usize {
     commit_bytes.get()
 }
 
+/// A group of 600 seats, whose tree is still blank.
+fn blank_group() -> (World, Dev, GroupId, Vec<Dev>) {
+    let mut world = World::new(1);
+    let [owner] = world.add_users();
+    let (group, members) = (world.group_of(owner, &[]), world.add_many(299));
+    world.commit(owner, group, world.adding(&members));
+    world.assert_members(group, &[&[owner], &members[..]].concat());
+    (world, owner, group, members)
+}
+
+#[test]
+fn a_large_group_that_has_just_changed_fills_its_tree_gently() {
+    let (mut world, owner, group, members) = blank_group();
+    let removed = world.commit(owner, group, world.removing(members[0])).epoch;
+    world.run_for(seconds(70));
+    let rotations = world.epoch(owner, group) - removed;
+    assert!(rotations <= 5, "{rotations} rotations in a minute");
+}
+
+#[test]
+fn no_tree_is_filled_while_a_relay_is_down() {
+    let (mut world, owner, group, _) = blank_group();
+    let onboarded = world.epoch(owner, group);
+    world.kill(relay(2));
+    world.run_for(seconds(60));
+    assert_eq!(world.epoch(owner, group), onboarded);
+    world.start(relay(2));
+    assert!(world.run_within(seconds(60), |world| world.epoch(owner, group) > onboarded));
+}
+
 #[test]
 fn a_member_of_a_large_group_restarts_whole_at_any_point_of_a_run_of_epochs() {
     let mut world = World::new(1);
