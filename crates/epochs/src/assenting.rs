@@ -7,6 +7,7 @@ use tessellate_wire::{NodeId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
+use super::repeats::queueing;
 use super::timers::ASK_AGAIN_AFTER;
 
 const MOST_SHARINGS: u32 = 2;
@@ -14,8 +15,8 @@ const MOST_SHARINGS: u32 = 2;
 /// Of the proposal that this node has assented to.
 pub struct Sharing {
     choice: Choice,
-    next_at: Time,
-    count: u32,
+    /// For each relay, how often it has been sent it, and since when this node has been waiting.
+    sent: [(u32, Time); RELAYS],
 }
 
 impl<H: Host> Group<'_, H> {
@@ -49,13 +50,15 @@ impl<H: Host> Group<'_, H> {
 
     /// Passes the proposal to relays that keep this node's vote waiting, since its sender may not reach them.
     pub fn share_proposal(&mut self, accept: &Accept, value: &Value, awaited: RelaySet) {
-        let (choice, wait) = (accept.proposal.choice, ASK_AGAIN_AFTER + self.host.own_lag());
+        let choice = accept.proposal.choice;
         let earlier = self.busy.voter.sharing.take().filter(|sharing| sharing.choice == choice);
-        let mut sharing = earlier.unwrap_or(Sharing { choice, next_at: self.now + wait, count: 0 });
-        if sharing.count < MOST_SHARINGS && self.is_due(sharing.next_at) {
-            (sharing.next_at, sharing.count) = (self.now + 2 * wait, sharing.count + 1);
-            self.wake_by(sharing.next_at);
-            for peer in self.peers().into_iter().filter(|peer| awaited.contains(peer.relay)) {
+        let mut sharing = earlier.unwrap_or(Sharing { choice, sent: [(0, self.now); RELAYS] });
+        for peer in self.peers().into_iter().filter(|peer| awaited.contains(peer.relay)) {
+            let (count, since) = sharing.sent[peer.relay.index()];
+            let wait = ASK_AGAIN_AFTER + queueing(self.host, peer);
+            if count < MOST_SHARINGS && self.is_due(since + wait * (count + 1)) {
+                sharing.sent[peer.relay.index()] = (count + 1, self.now);
+                self.wake_by(self.now + 2 * wait);
                 self.host
                     .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
             }

@@ -10,6 +10,7 @@ use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
+use super::repeats::{Repeats, queueing};
 use super::timers::{ASK_AGAIN_AFTER, LONG_SILENCE};
 
 /// Silence is counted in questions, so that a pause or a clock jump here is not blamed on a peer.
@@ -21,9 +22,11 @@ const MOST_ASKS: u8 = 2 * SILENT_AFTER_ASKS;
 pub struct Inquiry {
     open: Option<Open>,
     next_at: Option<Time>,
-    /// For each relay, how many questions in a row have had their time and got no answer.
+    /// For each relay, how many rounds of questions in a row have passed with one unanswered.
     unanswered: [u8; RELAYS],
     asked: RelaySet,
+    /// The slot's first ballot counts as one.
+    questions: Repeats,
 }
 
 struct Open {
@@ -113,6 +116,9 @@ impl<H: Host> Group<'_, H> {
     fn open_inquiry(&mut self, awaited: Awaited) {
         let inquiry = &mut self.busy.inquiry;
         inquiry.open = Some(Open { awaited, asks_left: MOST_ASKS });
+        if inquiry.next_at.is_none() {
+            inquiry.questions = Repeats::sent_to_all(self.now);
+        }
         inquiry.next_at.get_or_insert(self.now + ASK_AGAIN_AFTER);
     }
 
@@ -137,15 +143,21 @@ impl<H: Host> Group<'_, H> {
             return;
         }
         let inquiry = &mut self.busy.inquiry;
-        for relay in std::mem::take(&mut inquiry.asked).iter() {
+        let awaited = std::mem::take(&mut inquiry.asked);
+        for relay in awaited.iter() {
             inquiry.unanswered[relay.index()] = inquiry.unanswered[relay.index()].saturating_add(1);
         }
         let Some(mut open) = inquiry.open.take().filter(|open| open.asks_left > 0) else { return };
         let Some((question, settled)) = self.review_awaited(&mut open.awaited) else { return };
-        for peer in self.peers() {
-            if !settled.contains(peer.relay) {
-                self.inquiry.asked.insert(peer.relay);
+        for peer in self.peers().into_iter().filter(|peer| !settled.contains(peer.relay)) {
+            // One lost question must not make a relay silent.
+            let spacing = queueing(self.host, peer).min(LONG_SILENCE / 2);
+            let is_due = self.busy.inquiry.questions.take(peer.relay, self.now, spacing);
+            if is_due {
                 self.host.send(peer, question.clone());
+            }
+            if is_due || awaited.contains(peer.relay) {
+                self.inquiry.asked.insert(peer.relay);
             }
         }
         open.asks_left -= 1;

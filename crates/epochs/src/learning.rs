@@ -13,6 +13,7 @@ use tessellate_wire::{Features, GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 use super::busy::Group;
 use super::chapters::{self, Gathering};
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
+use super::repeats::{Repeats, queueing};
 use super::rows::{self, SeatRow};
 use super::state_rows::Part;
 use super::timers::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, LONGEST_FETCH, VOTES_GRACE};
@@ -41,6 +42,7 @@ pub struct Learner {
     /// Who was asked, and when.
     fetching: Option<(RelayId, Time)>,
     probed_at: Option<Time>,
+    probes: Repeats,
 }
 
 impl Learner {
@@ -89,6 +91,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn handle_holds(&mut self, from: NodeId, epoch: u64, value: Hash, hears: RelaySet) {
+        self.learner.probes.note_answer(from.relay);
         self.note_holder(from.relay, epoch);
         self.audience.note_heard_by(from.relay, hears);
         self.expect(from, epoch.saturating_add(1));
@@ -173,7 +176,11 @@ impl<H: Host> Group<'_, H> {
     pub fn probe(&mut self) {
         if self.learner.probed_at.is_none_or(|at| self.now >= at + ASK_AGAIN_AFTER + self.host.own_lag()) {
             self.learner.probed_at = Some(self.now);
-            self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: u64::MAX });
+            for peer in self.peers() {
+                if self.busy.learner.probes.take(peer.relay, self.now, queueing(self.host, peer)) {
+                    self.host.send(peer, EpochPeerMessage::Fetch { group: self.id, from: u64::MAX });
+                }
+            }
         }
     }
 

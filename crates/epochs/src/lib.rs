@@ -31,6 +31,7 @@ mod pages;
 mod pool;
 mod purges;
 pub mod rehearsals;
+mod repeats;
 mod rows;
 pub mod seatings;
 mod serving;

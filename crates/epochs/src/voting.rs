@@ -19,6 +19,7 @@ use super::assenting::Sharing;
 use super::busy::Group;
 use super::early::Answers;
 use super::job::{self, Work};
+use super::repeats::{Repeats, queueing};
 use super::timers::FIRST_BALLOT_GAP;
 use super::turns::Phase;
 use super::{Caller, Host, rows};
@@ -41,6 +42,8 @@ pub struct Voter {
     owes_creation: bool,
     pub verifier: Verifier,
     pub sharing: Option<Sharing>,
+    /// The last proposal that this node has passed on for its own proposer.
+    spread: Option<(Accept, Repeats)>,
     pub answers: Answers,
     /// Kept so that a repeated request costs no signature.
     last_promise: Option<(Promise, RoundMark)>,
@@ -118,6 +121,7 @@ impl Voter {
     pub fn close_slot(&mut self) {
         self.reported.clear();
         self.ballots.clear();
+        self.spread = None;
     }
 
     /// A relay whose ballots come to nothing must leave ever longer gaps, in which the others can commit.
@@ -184,12 +188,17 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn spread_proposal(&mut self, accept: Accept, value: Value) {
+        let earlier = self.voter.spread.take().filter(|(earlier, _)| *earlier == accept);
+        let mut repeats = earlier.map(|(_, repeats)| repeats).unwrap_or_default();
         for peer in self.peers() {
-            if !self.learner.tally.has_vote(peer.relay, &accept.proposal.choice) {
+            if !self.learner.tally.has_vote(peer.relay, &accept.proposal.choice)
+                && repeats.take(peer.relay, self.now, queueing(self.host, peer))
+            {
                 self.host
                     .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
             }
         }
+        self.voter.spread = Some((accept.clone(), repeats));
         self.handle_accept(self.host.id(), accept, value);
     }
 

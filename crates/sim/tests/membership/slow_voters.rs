@@ -1,10 +1,14 @@
 //! A relay whose promise and assent are needed, and come only just before it would count as silent.
 
-use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Setup, World, ms, relay};
-use tessellate_wire::Topic;
+use std::cell::Cell;
+use std::rc::Rc;
 
-use crate::support::seconds;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::Topic;
+use tessellate_wire::peer::PeerMessage;
+
+use crate::support::{Membership, seconds};
 
 #[test]
 fn a_committer_keeps_its_turn_while_a_slow_fourth_relay_assents() {
@@ -172,4 +176,43 @@ fn a_user_is_added_although_the_fourth_owner_reaches_only_one_relay() {
     let began = world.now();
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
     assert!(world.now() - began < seconds(8), "it took {:?}", world.now() - began);
+}
+
+/// How many messages relays exchange about ten changes, while all that reaches three of them has waited this long.
+fn messages_about_changes(lag_ms: u64) -> usize {
+    let mut world = World::new(40);
+    let pairs = [(); 10].map(|()| world.add_users::<2>());
+    let groups = pairs.map(|[ann, bob]| world.group_of(ann, &[bob]));
+    world.run_for(seconds(10));
+    let lag = Rc::new(Cell::new(0));
+    let delay = lag.clone();
+    world.tamper(move |packet| {
+        let is_late = packet.to.relay().is_some_and(|relay| relay.index() < 3);
+        match packet.message {
+            Message::Peer(_) if is_late => Fate::Delay(ms(delay.get())),
+            _ => Fate::Deliver,
+        }
+    });
+    // It grows slowly, so that nobody is taken for silent.
+    while lag.get() < lag_ms {
+        lag.update(|lag| lag + 100);
+        (0..3).for_each(|seat| world.feign_lag(relay(seat), ms(lag.get())));
+        world.run_for(seconds(1));
+    }
+    let messages =
+        world.meter(|packet| matches!(packet.message, Message::Peer(PeerMessage::Epoch(_))).into());
+    let changes =
+        Vec::from_iter(pairs.into_iter().zip(groups).enumerate().map(|(nth, ([ann, bob], group))| {
+            let change = if nth % 2 == 0 { Change::Rotate } else { world.removing(bob) };
+            (ann, world.change(ann, group, change))
+        }));
+    changes.into_iter().for_each(|(ann, change)| _ = world.await_outcome(ann, change).unwrap());
+    world.run_for(seconds(20));
+    messages.get()
+}
+
+#[test]
+fn changes_that_late_relays_hold_up_add_little_to_their_work() {
+    let [calm, late] = [0, 3_000].map(messages_about_changes);
+    assert!(late < 4 * calm, "{late} messages, against {calm} when calm");
 }
