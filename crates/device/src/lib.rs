@@ -60,6 +60,6 @@ pub use tessellate_device_base::{
 use tessellate_device_base::{agenda, compression, learned_charter, purged, rows, seeking, timers};
 use tessellate_document::{self as document, blob_name};
 use tessellate_link::{self as link, calendar, carrier};
-pub use tessellate_link::{ConnectionId, Connectivity, MoveReason, Output};
+pub use tessellate_link::{ConnectionId, Connectivity, DialReason, MoveReason, Output};
 pub use tessellate_membership as membership;
 pub use upgrade::prepare_upgrade;

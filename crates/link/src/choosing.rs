@@ -11,7 +11,7 @@ use super::session::Session;
 use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
 use super::{Link, TOKENS};
 use crate::agenda::jittered;
-use crate::{ConnectionId, Output};
+use crate::{ConnectionId, DialReason, Output};
 
 /// A device that is not in use allows this many times as long for each step. If a crowd that waits for one relay
 /// dialled the others, they would be as slow, and so would the edits that they carry.
@@ -137,7 +137,7 @@ impl Link {
                         // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
                     }
-                    let candidate = self.open(node, now);
+                    let candidate = self.open(node, self.reason_to_dial(node, now), now);
                     self.candidates.push(candidate);
                 }
                 None => {
@@ -445,7 +445,8 @@ impl Link {
         }
     }
 
-    pub(super) fn open(&mut self, node: NodeId, now: Time) -> Connection {
+    pub(super) fn open(&mut self, node: NodeId, reason: DialReason, now: Time) -> Connection {
+        self.count_dial(reason);
         self.connections += 1;
         let id = ConnectionId(self.connections);
         self.outputs.push_back(Output::Connect { connection: id, node });

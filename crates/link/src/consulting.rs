@@ -8,7 +8,7 @@ use tessellate_wire::{Federation, GroupId, RelayId, Rng, Time, Topic};
 use super::connection::Stage;
 use super::timers::{IN_USE_FOR, STEP_WITHIN};
 use super::{Link, TOKENS};
-use crate::Output;
+use crate::{DialReason, Output};
 
 impl Link {
     /// Asks for a witness, which names the epoch.
@@ -53,7 +53,7 @@ impl Link {
                 let answering = free().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
                 let relay = answering.or_else(|| free().choose(rng));
                 let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay, now));
-                self.consultant = node.map(|node| self.open(node, now));
+                self.consultant = node.map(|node| self.open(node, DialReason::SecondOpinion, now));
             }
             None => {}
         }

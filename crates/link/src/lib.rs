@@ -39,7 +39,7 @@ use self::backoff::Backoff;
 use self::connection::Connection;
 use self::gateways::Gateways;
 pub use self::output::{ConnectionId, Connectivity, Output};
-pub use self::reasons::MoveReason;
+pub use self::reasons::{DialReason, MoveReason};
 use self::relays::{Latencies, Relays};
 use self::session::Session;
 pub use self::session::Trouble;
@@ -69,6 +69,7 @@ pub struct Link {
     bridging: bridging::Bridging,
     swapped_at: Option<Time>,
     move_reason: MoveReason,
+    dials: Vec<(DialReason, u32)>,
     /// A connection that is open only for `questions`.
     consultant: Option<Connection>,
     /// The groups whose epoch a second relay is to be asked for, and when the last was added.

@@ -1,4 +1,4 @@
-//! Why the device came to its session.
+//! Why the device came to its session, and why it has dialled.
 
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::{NodeId, Time};
@@ -28,12 +28,51 @@ pub enum MoveReason {
     Avoided,
     /// The app prefers this relay, or it may have what the last one lacked.
     Wanted,
+    /// It is the nearest relay that the device knows.
+    Home,
+    /// It is only nearer than the last.
     Nearer,
     /// This gateway of the same relay has the board in focus.
     Board,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DialReason {
+    /// The connection may become the session.
+    Move(MoveReason),
+    /// There was no standby.
+    Standby,
+    /// The session has gone to another cell.
+    StandbyFollows,
+    /// Another relay is nearer, or has more room.
+    BetterStandby,
+    SecondOpinion,
+}
+
 impl Link {
+    /// How many there have been.
+    pub fn dials(&self) -> &[(DialReason, u32)] {
+        &self.dials
+    }
+
+    pub(super) fn count_dial(&mut self, reason: DialReason) {
+        match self.dials.iter_mut().find(|(it, _)| *it == reason) {
+            Some((_, count)) => *count = count.wrapping_add(1),
+            None => self.dials.push((reason, 1)),
+        }
+    }
+
+    pub(super) fn reason_to_dial(&self, to: NodeId, now: Time) -> DialReason {
+        match &self.standby {
+            _ if self.relay() == Some(to.relay) || self.may_replace_session(to.relay, now) => {
+                DialReason::Move(self.reason_to_move(to, now))
+            }
+            None => DialReason::Standby,
+            Some(standby) if standby.node.relay == to.relay => DialReason::StandbyFollows,
+            Some(_) => DialReason::BetterStandby,
+        }
+    }
+
     pub fn move_reason(&self) -> MoveReason {
         self.move_reason
     }
@@ -57,6 +96,7 @@ impl Link {
             _ if session.connection.node.relay == to.relay => MoveReason::Board,
             _ if self.is_in_trouble(now) => MoveReason::Avoided,
             _ if self.relays.standing(to.relay, Condition::Ready, now).is_preferred => MoveReason::Wanted,
+            _ if self.relays.nearest() == Some(to.relay) => MoveReason::Home,
             _ => MoveReason::Nearer,
         }
     }

@@ -64,6 +64,10 @@ impl Relays {
         order
     }
 
+    pub fn nearest(&self) -> Option<RelayId> {
+        self.nearest_first().into_iter().flatten().next()
+    }
+
     pub fn recall(&mut self, latencies: Latencies) {
         self.known
             .iter_mut()

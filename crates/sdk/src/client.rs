@@ -142,6 +142,11 @@ impl Client {
         self.shared.read(|state| Ok(state.device.move_reason()))
     }
 
+    #[doc(hidden)]
+    pub fn dials(&self) -> Result<Vec<(crate::DialReason, u32)>> {
+        self.shared.read(|state| Ok(state.device.dials().to_vec()))
+    }
+
     /// `false` drops the connection and makes no other until this is called with `true`, which dials at once.
     pub fn set_online(&self, is_online: bool) -> Result<()> {
         self.shared.act(|state| {

@@ -58,7 +58,7 @@ pub use tessellate_device::{
 };
 #[doc(hidden)]
 pub use tessellate_device::{
-    Condition, Contest, KeyEdit, KeyOutcome, MapKey, MoveReason, Postponed, merge_updates,
+    Condition, Contest, DialReason, KeyEdit, KeyOutcome, MapKey, MoveReason, Postponed, merge_updates,
 };
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{

@@ -191,6 +191,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.link.move_reason()
     }
 
+    /// How often it has dialled, and why.
+    pub fn dials(&self) -> &[(crate::DialReason, u32)] {
+        self.core.context.link.dials()
+    }
+
     /// That of the gateway in use, which says what may be asked of it.
     pub fn relay_release(&self) -> Option<tessellate_wire::Release> {
         self.core.context.link.release()

@@ -205,6 +205,7 @@ fn figures(tally: &PeriodTally, seconds: f64) -> Value {
         "time": time_spent::figures(tally, seconds),
     });
     (keys["moves_by_reason"], keys["away_by_reason"]) = (json!(tally.moves), json!(tally.away));
+    keys["dials_by_reason"] = json!(tally.dials);
     for wait in Wait::ALL {
         keys[wait.key()] = tally.latency(wait).summary();
     }

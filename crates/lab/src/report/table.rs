@@ -58,6 +58,7 @@ const MOVES: &[Column] = &[
     ("Moves", |of| by_reason(&of["moves_by_reason"])),
     ("Devices away at its end", |of| by_reason(&of["away_by_reason"])),
     ("Dials", |of| of["dials"].to_string()),
+    ("What for", |of| by_reason(&of["dials_by_reason"])),
     ("Sessions restarted", |of| of["to_devices"]["restart"]["messages"].as_u64().unwrap_or(0).to_string()),
 ];
 

@@ -51,6 +51,7 @@ pub struct PeriodTally {
     pub counts: BTreeMap<Count, u64>,
     /// Sessions begun, by their reason.
     pub moves: BTreeMap<String, u64>,
+    pub dials: BTreeMap<String, u64>,
     /// The devices at another relay than their region's as the period ends, by what took them there.
     pub away: BTreeMap<String, u64>,
     pub longest_stall: Micros,
@@ -314,7 +315,7 @@ impl PeriodTally {
             waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
         }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
-        for (ours, theirs) in [(&mut self.moves, &other.moves), (&mut self.away, &other.away)] {
+        for (ours, theirs) in [(&mut self.moves, &other.moves), (&mut self.dials, &other.dials), (&mut self.away, &other.away)] {
             theirs.iter().for_each(|(reason, count)| *ours.entry(reason.clone()).or_default() += count);
         }
         self.causes.add(&other.causes);

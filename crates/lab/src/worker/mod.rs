@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::time::{ClockId, clock_gettime};
-use tessellate_sdk::{Config, FederationFile, Options};
+use tessellate_sdk::{Config, DialReason, FederationFile, Options};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -188,10 +188,15 @@ impl Run {
             readings.insert(bound, (self.flows(), self.sizes(), self.reasons()));
         }
         for (span, tally) in self.timeline.periods().zip(periods) {
-            let (before, _, [earlier, _]) = readings[&span.start].clone();
-            let (after, sizes, [moves, away]) = readings[&span.end].clone();
-            let since = |(reason, all)| (earlier.get(&reason).map_or(all, |earlier| all - earlier), reason);
-            tally.moves = moves.into_iter().map(since).map(|(count, reason)| (reason, count)).collect();
+            let (before, _, [moves_before, dials_before, _]) = readings[&span.start].clone();
+            let (after, sizes, [moves, dials, away]) = readings[&span.end].clone();
+            let since = |mut all: BTreeMap<String, u64>, earlier: BTreeMap<String, u64>| {
+                for (reason, count) in &mut all {
+                    *count = count.saturating_sub(earlier.get(reason).copied().unwrap_or(0));
+                }
+                all
+            };
+            (tally.moves, tally.dials) = (since(moves, moves_before), since(dials, dials_before));
             tally.away = away;
             let grown =
                 after.into_iter().zip(before).map(|((count, after), (_, before))| (count, after - before));
@@ -219,15 +224,23 @@ impl Run {
         ]
     }
 
-    /// All moves so far, and the devices that are away.
-    fn reasons(&self) -> [BTreeMap<String, u64>; 2] {
-        let (mut moves, mut away) = (BTreeMap::new(), BTreeMap::new());
+    /// All moves and dials so far, and the devices that are away.
+    fn reasons(&self) -> [BTreeMap<String, u64>; 3] {
+        let (mut moves, mut dials, mut away) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for recorder in lock(&self.recorders).iter() {
             recorder.record().moves.iter().for_each(|reason| *moves.entry(*reason).or_default() += 1);
             recorder.why_away().into_iter().for_each(|reason| *away.entry(reason).or_default() += 1);
+            for (reason, count) in recorder.dials() {
+                *dials.entry(reason).or_default() += u64::from(count);
+            }
         }
-        [moves, away]
-            .map(|all| all.into_iter().map(|(reason, count)| (format!("{reason:?}"), count)).collect())
+        let name = |reason| match reason {
+            DialReason::Move(reason) => format!("{reason:?}"),
+            other => format!("{other:?}"),
+        };
+        let [moves, away]: [BTreeMap<_, _>; 2] = [moves, away]
+            .map(|all| all.into_iter().map(|(reason, count)| (DialReason::Move(reason), count)).collect());
+        [moves, dials, away].map(|all| all.into_iter().map(|(reason, count)| (name(reason), count)).collect())
     }
 
     fn sum(&self, of: impl Fn(&Recorder) -> u64) -> u64 {

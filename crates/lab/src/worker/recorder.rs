@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, MoveReason, Status};
+use tessellate_sdk::{Client, Connectivity, DialReason, EditState, Edits, Event, MembershipEvent, MoveReason, Status};
 use tessellate_wire::{BoardId, GroupId, Map, NodeId, RelayId, StreamId};
 use tokio::sync::Notify;
 
@@ -40,6 +40,8 @@ pub struct Record {
     pub seats: Map<BoardId, Seat>,
     /// Why each session began.
     pub moves: Vec<MoveReason>,
+    /// Why the first began since it was last at its region's relay.
+    left_for: Option<MoveReason>,
     node: Option<NodeId>,
     stay: Option<Stay>,
 }
@@ -64,12 +66,16 @@ impl Recorder {
         lock(&self.record)
     }
 
-    /// The reason for its last move, if it is connected to another relay than its region's.
+    /// What took it from home, if it is connected to another relay than its region's.
     pub fn why_away(&self) -> Option<MoveReason> {
         let record = self.record();
         record.node.filter(|node| node.relay != self.access.region)?;
-        // A change of gateway does not explain the relay.
-        record.moves.iter().copied().rfind(|reason| *reason != MoveReason::Board)
+        record.left_for
+    }
+
+    pub fn dials(&self) -> Vec<(DialReason, u32)> {
+        let client = self.record().client.clone();
+        client.and_then(|client| client.dials().ok()).unwrap_or_default()
     }
 
     pub fn with_seat<T>(&self, board: BoardId, change: impl FnOnce(&mut Seat) -> T) -> T {
@@ -257,6 +263,7 @@ impl Recorder {
         record.seats.values_mut().for_each(|seat| seat.stays.push(stay));
         if std::mem::replace(&mut record.node, node) != node && node.is_some() {
             record.moves.push(reason);
+            record.left_for = record.left_for.or(Some(reason)).filter(|_| relay != Some(self.access.region));
             record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
         }
     }
