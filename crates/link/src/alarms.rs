@@ -46,7 +46,7 @@ impl Link {
         else {
             return false;
         };
-        self.move_reason = self.reason_to_move(standby.node, now);
+        self.note_move(standby.node, now);
         let former = self.session.take().map(|session| session.connection);
         self.lost = former.as_ref().map(|former| (former.node.relay, now)).or(self.lost);
         standby.ping_unless_awaited(now);

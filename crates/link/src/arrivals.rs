@@ -53,7 +53,7 @@ impl Link {
         };
         let (earlier, was_busy) = (connection.word, connection.says_it_is_busy() && !connection.is_congested);
         connection.handle_pong(pong, is_network_new, now);
-        let is_sure = connection.has_enough_pongs() && !connection.says_it_is_busy();
+        let is_sure = connection.is_timed();
         let Connection { node, round_trip, least_round_trip: least, .. } = *connection;
         let relay = node.relay;
         self.note_reach(id, now, rng);
@@ -62,10 +62,11 @@ impl Link {
             self.outlasted = 0;
         }
         let order = self.relays.nearest_first();
-        self.relays.measure(relay, least, is_sure);
+        self.look_for_load(node, now);
+        self.measure(relay, least, is_sure, now);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
-        let is_in_use = self.was_in_use(now);
+        let (is_in_use, wants_timing) = (self.was_in_use(now), self.wants_timing());
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
             let is_late = is_in_use && session.connection.queue() > SLACK;
             let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
@@ -74,10 +75,10 @@ impl Link {
                 true => session.busy_until,
                 false => now,
             };
-            session.wants_ping |= !self.relays.is_timed(relay) && !session.connection.has_enough_pongs();
+            session.wants_ping |= wants_timing;
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
-            if self.relays.latency(relay).is_some_and(|least| round_trip <= least + SLACK) {
+            if self.is_prompt(SLACK) {
                 self.backoff.note_prompt_pong();
             }
             self.hear(earlier, now, rng);
@@ -117,6 +118,7 @@ impl Link {
     pub fn handle_turned_away(&mut self, id: ConnectionId, retry: Duration, now: Time, rng: &mut Rng) {
         if let Some(node) = self.node_of(id) {
             self.forget(id, now, rng);
+            self.settling.note_load(now);
             self.gateways.shunned.note_turned_away(node, retry, now, rng);
         }
     }
@@ -134,6 +136,7 @@ impl Link {
     /// A move would give up the device's place in the queue.
     pub fn handle_crowded(&mut self, now: Time) {
         self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
+        self.settling.note_load(now);
         if !self.was_in_use(now) {
             self.calm_at = now + WORD_HOLDS_FOR;
         }
@@ -176,6 +179,7 @@ impl Link {
         if self.standby.take_if(|standby| standby.id == id).is_some() {
             self.standby_at = None;
         }
+        self.roaming.guess.take_if(|guess| *guess == node.relay);
         self.consultant.take_if(|consultant| consultant.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
         if session.as_ref().is_some_and(|session| session.is_answered) {
@@ -209,12 +213,16 @@ impl Link {
             |relay| is_ready(word, relay) && earlier.is_some_and(|earlier| !is_ready(earlier, relay));
         let standing = |relay| self.relays.standing(relay, Condition::Ready, now);
         let is_better = |relay| standing(relay).is_clear_gain_over(&standing(own));
-        if self.session.as_ref().is_some_and(|session| session.crowded_at.is_some())
+        let has_borne = self.settling.has_borne(now);
+        if (has_borne || self.session.as_ref().is_some_and(|session| session.crowded_at.is_some()))
+            // A home that is busy every other moment would otherwise put it off for ever.
+            && self.returns_at <= now
             && own.others().any(|relay| is_back(relay) && is_better(relay))
         {
             let is_open = self.standby.as_ref().is_some_and(|standby| is_back(standby.node.relay));
-            let spread = if is_open { RETURN_SPREAD } else { CROWD_SPREAD };
-            self.calm_at = self.calm_at.max(now + up_to(spread, rng));
+            let spread = if is_open && !has_borne { RETURN_SPREAD } else { CROWD_SPREAD };
+            self.returns_at = now + up_to(spread, rng);
+            self.calm_at = self.calm_at.max(self.returns_at);
         }
         let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));
         word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);

@@ -62,11 +62,9 @@ impl Link {
     fn is_served(&self, now: Time) -> bool {
         let Some(session) = self.session.as_ref().filter(|_| !self.is_in_trouble(now)) else { return false };
         let own = &session.connection;
-        let is_prompt =
-            self.relays.latency(own.node.relay).is_some_and(|least| own.round_trip <= least + SLACK);
         // A device whose edits are saved has no cause to ping.
         session.saved_promptly_at > Some(self.backoff.unserved.last_at)
-            || session.is_answered && own.word.is_some() && is_prompt && !own.says_it_is_busy()
+            || session.is_answered && own.word.is_some() && self.is_prompt(SLACK) && !own.says_it_is_busy()
     }
 }
 

@@ -8,7 +8,10 @@ use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Stage};
 use super::session::Session;
-use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
+use super::settling::Errand;
+use super::timers::{
+    CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SILENCE_BORNE, SLACK, STEP_WITHIN,
+};
 use super::{Link, TOKENS};
 use crate::agenda::jittered;
 use crate::{ConnectionId, DialReason, Output};
@@ -42,9 +45,11 @@ impl Link {
             self.swapped_at = Some(now);
             return true;
         }
+        self.review_lateness(now);
         self.review_backoff(now);
         self.review(now, rng);
         self.review_first_use(now);
+        self.guess_place(now);
         self.review_detour(now);
         self.tend_standby(federation, now, rng);
         let current = self.current(now);
@@ -61,7 +66,7 @@ impl Link {
             if self.relay() == Some(connection.node.relay) && !self.is_in_trouble(now) {
                 self.swapped_at = Some(now);
             }
-            self.move_reason = self.reason_to_move(connection.node, now);
+            self.note_move(connection.node, now);
             self.adopt(connection, federation, now, rng);
         }
         best.is_some()
@@ -105,6 +110,7 @@ impl Link {
                     self.gateways.shunned.note_busy(node, now, rng);
                 }
                 self.gateways.note_miss(node);
+                self.roaming.guess.take_if(|guess| *guess == node.relay);
             } else if self.is_worth_dialling(node.relay, now) || Some(node) == self.gateways.better {
                 continue;
             }
@@ -136,6 +142,9 @@ impl Link {
                     } else if self.standby_relay(now) != Some(relay) {
                         // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
+                    }
+                    if self.session.is_some() && (self.settling.is_loaded(now) || !self.is_in_trouble(now)) {
+                        self.settling.pay_for_dial(now);
                     }
                     let candidate = self.open(node, self.reason_to_dial(node, now), now);
                     self.candidates.push(candidate);
@@ -180,6 +189,7 @@ impl Link {
                 .into_iter()
                 .chain(avoided)
                 .chain(self.gateways.shunned.ends().map(Some))
+                .chain(self.settling.ends())
                 .chain([self.backoff.ends_if_served()])
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
                 .chain([self.consultant_due(now), self.save_awaited_until(now), self.follows_until(now)])
@@ -209,7 +219,7 @@ impl Link {
     }
 
     /// The standing of the relay in use.
-    fn current(&self, now: Time) -> Option<Standing> {
+    pub(super) fn current(&self, now: Time) -> Option<Standing> {
         let session = self.session.as_ref()?;
         // Silence alone may be load, which a move to a relay that is busy too would only spread.
         let mut words = self.candidates.iter().filter_map(|one| one.word);
@@ -222,7 +232,11 @@ impl Link {
         // The relay's other gateways depend on the same busy owner.
         let own = session.connection.node;
         let is_shunned = self.relays.was_busy(own.relay, now) && self.gateways.best(own.relay) != Some(own);
-        let condition = if is_shunned { condition.max(Condition::Avoided) } else { condition };
+        let condition = if is_shunned && !self.settling.is_bearing(now) {
+            condition.max(Condition::Avoided)
+        } else {
+            condition
+        };
         let standing = self.relays.standing(own.relay, condition, now);
         // A round trip that has not been timed is no reason to look for a nearer relay.
         let is_timed = session.connection.word.is_some() && self.relays.is_timed(own.relay);
@@ -241,13 +255,19 @@ impl Link {
             Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
             Some(_) => Condition::Ready,
         };
-        let shown = self.relays.as_candidate(candidate.node.relay, condition.max(candidate.reach()), now);
-        let is_stale = candidate.word.is_some() && self.relays.is_stale(candidate.node.relay);
-        Some(Standing { latency: if is_stale { candidate.least_round_trip } else { shown.latency }, ..shown })
+        Some(self.relays.as_candidate(candidate.node.relay, condition.max(candidate.reach()), now))
+    }
+
+    /// The best that a dial could show. A device that is away knows where it belongs, and explores nothing.
+    fn at_best(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        match self.is_away() {
+            true => self.relays.as_candidate(relay, condition, now),
+            false => self.relays.at_best(relay, condition, now),
+        }
     }
 
     fn may_be_gain(&self, relay: RelayId, condition: Condition, now: Time) -> bool {
-        let best = self.relays.at_best(relay, condition, now);
+        let best = self.at_best(relay, condition, now);
         self.current(now).is_none_or(|current| best.is_clear_gain_over(&current))
     }
 
@@ -261,6 +281,9 @@ impl Link {
         if relay == session.connection.node.relay {
             // The old socket may be all that is dead.
             return self.is_network_new && current.condition == Condition::Silent;
+        }
+        if self.roaming.guess == Some(relay) && current.condition == Condition::Ready {
+            return true;
         }
         // A relay that fails the device must not also talk it out of leaving.
         let wants_opinion = self.is_overdue(now) && self.candidates.iter().all(|one| one.word.is_none());
@@ -281,7 +304,8 @@ impl Link {
             Condition::Ready if self.hopefuls(now).next().is_some() => return None,
             Condition::Ready if let Some(relay) = self.follows_until(now).and(self.standby_relay(now)) => {
                 let free_at = self.relays.free_at(relay, FIRST_REVIEW * 2);
-                return Some((free_at.max(self.token_at(TOKENS / 4, now)), relay));
+                let paid_at = self.token_at(TOKENS / 4, now).max(self.settling.dial_at(Errand::Spare, now));
+                return Some((free_at.max(paid_at), relay));
             }
             Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
             _ => {
@@ -305,16 +329,17 @@ impl Link {
         };
         let open_at = |relay| match condition == Condition::Ready && self.may_replace_session(relay, now) {
             true if self.standby.as_ref().map(|it| it.node) == self.gateways.best(relay) => Time(0),
-            true => self.gateways.best_open_at(relay),
-            false => self.gateways.open_at(relay),
+            true => self.gateways.best_open_at(relay).max(self.affordable_at(relay, condition, now)),
+            false => self.gateways.open_at(relay).max(self.affordable_at(relay, condition, now)),
         };
         let longest_pause = longest_pause.unwrap_or(FIRST_REVIEW * 2);
         let free_at = |relay| self.relays.free_at(relay, longest_pause).max(open_at(relay)).max(start);
         let to_gateway = self.gateways.move_at().filter(|_| condition == Condition::Ready).zip(self.relay());
-        let to_gateway = to_gateway.map(|(at, own)| (at.max(start), own));
+        let to_gateway =
+            to_gateway.map(|(at, own)| (at.max(start).max(self.settling.dial_at(Errand::Home, now)), own));
         let Some(at) = wanted().map(free_at).min() else { return to_gateway };
         let expected = |relay| match (condition, self.relays.hearsay(relay)) {
-            (Condition::Ready, _) => self.relays.at_best(relay, Condition::Ready, now),
+            (Condition::Ready, _) => self.at_best(relay, Condition::Ready, now),
             _ if self.relays.seems_down(relay) => self.relays.as_candidate(relay, Condition::Silent, now),
             (_, hearsay) => self.relays.as_candidate(relay, hearsay.unwrap_or(Condition::Ready), now),
         };
@@ -327,6 +352,23 @@ impl Link {
             };
         let to_relay = to_relay.map(|relay| (at, relay));
         to_relay.into_iter().chain(to_gateway).min_by_key(|(at, _)| *at)
+    }
+
+    /// When the budget allows a dial to that relay, from a session in this condition.
+    fn affordable_at(&self, relay: RelayId, condition: Condition, now: Time) -> Time {
+        let is_only_late = || {
+            let has_majority = self.in_use().is_some_and(|own| own.reach() == Condition::Ready);
+            condition <= Condition::Impaired && has_majority && !self.is_overdue(now)
+        };
+        match condition {
+            _ if self.relays.visited(now).or(self.relays.preferred) == Some(relay) => now,
+            Condition::Ready if self.relays.nearest() == Some(relay) => {
+                self.settling.dial_at(Errand::Home, now)
+            }
+            Condition::Ready => self.settling.dial_at(Errand::Spare, now),
+            _ if self.settling.is_loaded(now) && is_only_late() => self.settling.dial_at(Errand::Escape, now),
+            _ => now,
+        }
     }
 
     /// How long a candidate may take over its next step before another relay is dialled too.
@@ -370,7 +412,7 @@ impl Link {
         let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
         let wait = match session.is_suspected {
             true => session.connection.round_trip * 2 + SLACK / 4,
-            false => self.round_trip(now) * 3 / 2 + SLACK,
+            false => self.round_trip(now) * 3 / 2 + SLACK + SILENCE_BORNE * self.expects_silence(now).into(),
         };
         Some(session.connection.silent_since()? + wait + admission)
     }
@@ -409,25 +451,19 @@ impl Link {
         self.review_at = now + jittered(FIRST_REVIEW * 2_u32.pow(self.reviews), rng);
         self.gateways.try_again();
         self.review_standby(now);
-        self.relays.doubt_everything();
-        word.iter().for_each(|word| self.relays.bound_latencies(relay, word));
-        // The device may have changed network unawares. The next pongs say how near this relay is now.
-        if self
-            .in_use()
-            .zip(self.relays.latency(relay))
-            .is_some_and(|(own, was)| own.least_round_trip > was + CLEAR_GAIN)
-        {
-            self.relays.mark_stale(relay);
-            self.probe();
+        self.relays.doubt_hearsay();
+        if !self.is_away() {
+            self.relays.review_distances(now);
         }
+        word.iter().for_each(|word| self.relays.bound_latencies(relay, word));
     }
 
     /// Distance matters from here on. A device that signed in with a crowd may have been turned away by its nearest relay,
     /// or have timed that one's queue, and its next review may be minutes away.
     fn review_first_use(&mut self, now: Time) {
-        let is_in_use = self.was_in_use(now);
-        let Some(session) = self.session.as_mut().filter(|it| is_in_use && !it.was_used) else { return };
-        session.was_used = true;
+        let is_first = !self.relays.was_used && self.was_in_use(now);
+        let Some(session) = self.session.as_ref().filter(|_| is_first) else { return };
+        self.relays.was_used = true;
         let Connection { node, word, least_round_trip, .. } = session.connection;
         let has_waited = now - session.began >= CALM_AFTER;
         if let Some(word) = word.filter(|_| has_waited && least_round_trip > 2 * CLEAR_GAIN) {
@@ -462,6 +498,8 @@ impl Link {
     ) {
         let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
         let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
+        // The device may have changed network unawares.
+        self.roaming.is_possible |= was_overdue || self.session.is_none();
         let was_standby = connection.watches.take().is_some();
         if was_standby || self.session.is_some() || has_failed_over || self.was_in_use(now) {
             connection.send(&ToRelay::Hurry, &mut self.outputs);
@@ -497,9 +535,10 @@ impl Link {
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
             session.settles_at = now + SETTLE_IN;
         }
-        // Otherwise it could not be left for a nearer one.
-        session.wants_ping = session.connection.word.is_some() && !self.relays.is_timed(relay);
         (self.session, self.is_awaited) = (Some(session), false);
+        if self.wants_timing() {
+            self.probe();
+        }
         self.close_candidates(|_| true);
         self.drop_standby();
         self.gateways.handle_session(relay);

@@ -134,6 +134,11 @@ impl Connection {
         self.pongs >= ENOUGH_PONGS
     }
 
+    /// Whether its least round trip may be taken for the distance.
+    pub fn is_timed(&self) -> bool {
+        self.has_enough_pongs() && !self.says_it_is_busy()
+    }
+
     /// Since when an answer has been owed. A pong may be queued behind other traffic, which is proof of life too.
     pub fn silent_since(&self) -> Option<Time> {
         (self.awaits_pong || self.word.is_none()).then_some(self.pinged_at.max(self.heard_at))

@@ -239,6 +239,7 @@ impl Link {
     pub fn focus_on(&mut self, shard: Option<Shard>, now: Time, rng: &mut Rng) {
         if std::mem::replace(&mut self.gateways.focus, shard) != shard {
             (self.gateways.worth_it_at, self.gateways.has_missed) = (now + jittered(CALM_AFTER, rng), false);
+            self.settling.grant_dials();
             self.handle_new_focus();
         }
     }

@@ -18,7 +18,9 @@ mod gateways;
 mod output;
 mod reasons;
 mod relays;
+mod roaming;
 mod session;
+mod settling;
 mod shunning;
 mod slow_runs;
 mod spreading;
@@ -77,6 +79,8 @@ pub struct Link {
     consulted_at: Time,
     connections: u64,
     relays: Relays,
+    roaming: roaming::Roaming,
+    settling: settling::Settling,
     gateways: Gateways,
     /// Pays for every handshake that a relay completes, and for sending the outbox again.
     bucket: Budget,
@@ -96,6 +100,8 @@ pub struct Link {
     lost: Option<(RelayId, Time)>,
     /// Until then a relay that serves is not left.
     calm_at: Time,
+    /// The moment that it last drew for going home.
+    returns_at: Time,
     review_at: Time,
     reviews: u32,
     /// The network has changed, and no pong has come since.
@@ -249,6 +255,7 @@ impl Link {
 impl Link {
     pub fn recall(&mut self, latencies: Latencies) {
         self.relays.recall(latencies);
+        self.roaming.is_possible = true;
     }
 
     pub fn prefer(&mut self, relay: Option<RelayId>, now: Time) {
@@ -290,15 +297,17 @@ impl Link {
         self.session.iter_mut().for_each(|session| session.excused_until = until);
     }
 
-    /// Whatever was learnt on the last network says nothing about this one.
+    /// No trouble on the last network says anything about this one. Distances hold until they prove wrong.
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);
         self.drop_standby();
         self.stop_consulting();
-        self.relays.doubt_everything();
+        self.relays.doubt_hearsay();
+        self.roaming = Default::default();
+        self.roaming.is_possible = true;
+        self.settling.grant_dials();
         for relay in RelayId::ALL {
             self.relays.unpause(relay);
-            self.relays.mark_stale(relay);
             self.gateways.shunned.pardon(relay);
         }
         (self.bucket, self.backoff, self.slowest_pong, self.gateways.failures) = Default::default();
@@ -391,6 +400,7 @@ impl Link {
             }
             Trouble::Full | Trouble::Wrong => session.wrong_until = now + GIVE_UP_AFTER,
         }
+        self.review_lateness(now);
     }
 }
 

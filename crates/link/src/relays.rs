@@ -9,7 +9,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{RelayId, RelaySet, Rng, Time};
 
 use super::spreading::Neighbours;
-use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
+use super::timers::{FIRST_PAUSE, FIRST_REVIEW, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
 use crate::agenda::{doubled, jittered, up_to};
 
 /// The round trip to each relay, as far as it is known.
@@ -27,6 +27,11 @@ pub(super) struct Relays {
     left_as_stuck: Option<RelayId>,
     /// Those whose strikes were taken back, because the next relay was stuck too.
     cleared: RelaySet,
+    /// When distances may be doubted again, and how often they have been in this place.
+    doubts_at: Time,
+    doubts: u32,
+    /// Whether a board has been edited or watched in this place.
+    pub was_used: bool,
 }
 
 #[derive(Default)]
@@ -35,9 +40,7 @@ struct Known {
     /// The least that the latency can be.
     least_latency: Duration,
     is_measured: bool,
-    /// The latency may be from another network. Only the least of several round trips can show that it is longer now.
-    is_stale: bool,
-    /// The latency is such a least, or too short to hide a queue.
+    /// The latency is the least of several round trips, or too short to hide a queue.
     is_timed: bool,
     strikes: Strikes,
     /// What the relay in use says is wrong with this one.
@@ -72,15 +75,11 @@ impl Relays {
         self.known
             .iter_mut()
             .zip(latencies)
-            .for_each(|(known, latency)| (known.latency, known.is_stale) = (latency, true));
-    }
-
-    pub fn is_stale(&self, relay: RelayId) -> bool {
-        self.known[relay.index()].is_stale
+            .for_each(|(known, latency)| (known.latency, known.is_timed) = (latency, latency.is_some()));
     }
 
     pub fn is_timed(&self, relay: RelayId) -> bool {
-        self.known[relay.index()].is_timed && !self.is_stale(relay)
+        self.known[relay.index()].is_timed
     }
 
     pub fn latency(&self, relay: RelayId) -> Option<Duration> {
@@ -159,15 +158,6 @@ impl Relays {
         if self.latencies().iter().flatten().all(|earlier| round_trip + CLEAR_GAIN < *earlier) {
             self.doubt_latencies();
         }
-        match self.latency(relay).filter(|_| self.is_stale(relay)) {
-            // The device is where it was.
-            Some(was) if was.abs_diff(round_trip) <= CLEAR_GAIN => {
-                self.known.iter_mut().for_each(|known| known.is_stale = false);
-                self.known[relay.index()].is_timed = true;
-            }
-            Some(was) if was < round_trip && !is_sure => return,
-            _ => {}
-        }
         let known = &mut self.known[relay.index()];
         let least = known.at_most(round_trip);
         (known.latency, known.least_latency) = (Some(least), known.least_latency.min(least));
@@ -197,9 +187,6 @@ impl Relays {
 
     /// No relay is further than the way through the own one, or nearer than its distance from that less the device's.
     pub fn bound_latencies(&mut self, own: RelayId, word: &Pong) {
-        if self.is_stale(own) {
-            return;
-        }
         let near = self.latency(own).unwrap_or_default();
         for relay in own.others() {
             let known = &mut self.known[relay.index()];
@@ -297,14 +284,24 @@ impl Relays {
         self.visit.iter_mut().for_each(|(_, until)| *until = now + SETTLE_IN);
     }
 
-    pub fn mark_stale(&mut self, relay: RelayId) {
-        self.known[relay.index()].is_stale = true;
+    pub fn forget_distances(&mut self) {
+        self.doubt_latencies();
+        self.known.iter_mut().for_each(|known| (known.latency, known.is_timed) = (None, false));
+        (self.doubts_at, self.doubts, self.was_used) = Default::default();
     }
 
-    /// A measurement may have met a queue, and hearsay may be a lie.
-    pub fn doubt_everything(&mut self) {
-        self.doubt_latencies();
+    /// It may be a lie.
+    pub fn doubt_hearsay(&mut self) {
         self.known.iter_mut().for_each(|known| known.hearsay = None);
+    }
+
+    /// A measurement may have met a queue. That is less likely each time, however often the session changes.
+    pub fn review_distances(&mut self, now: Time) {
+        if self.doubts_at <= now {
+            self.doubt_latencies();
+            self.doubts = (self.doubts + 1).min(8);
+            self.doubts_at = now + FIRST_REVIEW * 2_u32.pow(self.doubts);
+        }
     }
 
     /// Any relay that may be nearer can be dialled again, unless the own one says that it is in trouble.
@@ -320,10 +317,8 @@ impl Relays {
 }
 
 impl Known {
-    fn at_most(&mut self, latency: Duration) -> Duration {
-        let is_stale = std::mem::take(&mut self.is_stale);
-        self.is_timed &= !is_stale;
-        self.latency.filter(|_| !is_stale).map_or(latency, |was| was.min(latency))
+    fn at_most(&self, latency: Duration) -> Duration {
+        self.latency.map_or(latency, |was| was.min(latency))
     }
 
     fn unpause(&mut self) {

@@ -42,8 +42,8 @@ pub(super) struct Session {
     pub was_slow: bool,
     /// Whether a subscription has been answered.
     pub is_answered: bool,
-    /// Whether a board has been edited or watched in it.
-    pub was_used: bool,
+    /// Whether its lateness has had the device [stay put](super::settling).
+    pub was_borne: bool,
     pub saved_promptly_at: Option<Time>,
     /// Being stuck counts only from here on.
     pub settles_at: Time,
@@ -71,7 +71,7 @@ impl Session {
             crowded_at: None,
             was_slow: false,
             is_answered: false,
-            was_used: false,
+            was_borne: false,
             saved_promptly_at: None,
             settles_at: now,
             stays_until: Time::default(),

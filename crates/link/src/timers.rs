@@ -58,6 +58,18 @@ pub const NODE_MISSED_WITHIN: Duration = Duration::from_millis(110);
 pub const COPY_UNASKED_EVERY: Duration = Duration::from_secs(2);
 /// After the standby last passed on records: edits are no longer copied to it.
 pub const BRIDGE_HOLDS_FOR: Duration = Duration::from_secs(1);
+/// Under load, the budget gains one dial that no failure forces.
+pub const DIAL_EVERY: Duration = Duration::from_secs(30);
+/// A ping has waited this long: relays may be short of time.
+pub const LONG_QUEUE: Duration = Duration::from_millis(150);
+/// After leaving a relay for trouble: lateness at the next no longer shows that the move did not help.
+pub const FLIGHT_LASTS: Duration = Duration::from_secs(60);
+/// After a move did not help, or would not: lateness may move the device again. It doubles each time.
+pub const FIRST_BEARING: Duration = Duration::from_secs(20);
+/// Meanwhile, a silence of which no standby warns may last this much longer.
+pub const SILENCE_BORNE: Duration = Duration::from_secs(2);
+/// The relay in use has seemed further for this long: the device takes that for distance.
+pub const FURTHER_FOR_GOOD: Duration = Duration::from_secs(300);
 /// The bucket gains one handshake or resend.
 pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 

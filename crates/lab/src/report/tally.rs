@@ -315,7 +315,9 @@ impl PeriodTally {
             waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
         }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
-        for (ours, theirs) in [(&mut self.moves, &other.moves), (&mut self.dials, &other.dials), (&mut self.away, &other.away)] {
+        for (ours, theirs) in
+            [(&mut self.moves, &other.moves), (&mut self.dials, &other.dials), (&mut self.away, &other.away)]
+        {
             theirs.iter().for_each(|(reason, count)| *ours.entry(reason.clone()).or_default() += count);
         }
         self.causes.add(&other.causes);

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tessellate_sdk::{Client, Connectivity, DialReason, EditState, Edits, Event, MembershipEvent, MoveReason, Status};
+use tessellate_sdk::{
+    Client, Connectivity, DialReason, EditState, Edits, Event, MembershipEvent, MoveReason, Status,
+};
 use tessellate_wire::{BoardId, GroupId, Map, NodeId, RelayId, StreamId};
 use tokio::sync::Notify;
 

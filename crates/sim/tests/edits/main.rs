@@ -79,6 +79,7 @@ mod restored_relays;
 mod resuming;
 mod returning_relays;
 mod sending_once;
+mod settling;
 mod short_visits;
 mod signing_twice;
 mod slow_repair;

@@ -1,0 +1,148 @@
+//! Staying put while relays are short of time.
+//!
+//! Every dial and every move is work for a node, and may make that one late in turn. So dials that no failure forces
+//! have a budget, and a device that has found another relay late too bears lateness for a while. Both are strict only
+//! under load, and neither outlasts a closed socket, a standby's warning or the loss of a majority.
+
+use std::time::Duration;
+
+use tessellate_wire::budget::Budget;
+use tessellate_wire::chooser::Condition;
+use tessellate_wire::{NodeId, Time};
+
+use super::timers::{DIAL_EVERY, FIRST_BEARING, FLIGHT_LASTS, LONG_QUEUE, WORD_HOLDS_FOR};
+use super::{Link, MoveReason};
+use crate::agenda::doubled;
+
+/// Where no relay shows load, dials are this many times cheaper.
+const CALM_DISCOUNT: u32 = 6;
+/// For a session and a standby.
+const GRANTED_DIALS: u8 = 2;
+
+/// What a dial is for, and how many in a row the budget allows for that. So some are left for what matters more.
+#[derive(Clone, Copy)]
+pub(super) enum Errand {
+    /// A standby, or a relay that may be nearer.
+    Spare = 3,
+    /// The nearest relay, or the board's gateway.
+    Home = 5,
+    /// A way out of a session that is late.
+    Escape = 7,
+}
+
+#[derive(Default)]
+pub(super) struct Settling {
+    budget: Budget,
+    /// Dials that the app has caused, and that cost nothing.
+    granted: u8,
+    /// The last sign of load.
+    loaded_at: Option<Time>,
+    /// When it last left a relay for trouble.
+    fled_at: Option<Time>,
+    bears_until: Time,
+    times_borne: u32,
+}
+
+impl Settling {
+    /// The board or the network has changed.
+    pub fn grant_dials(&mut self) {
+        self.granted = GRANTED_DIALS;
+    }
+
+    pub fn dial_at(&self, errand: Errand, now: Time) -> Time {
+        let burst = DIAL_EVERY * (errand as u32 - 1);
+        now + if self.granted > 0 { Duration::ZERO } else { self.budget.wait(now, burst) }
+    }
+
+    pub fn pay_for_dial(&mut self, now: Time) {
+        if self.granted > 0 {
+            self.granted -= 1;
+        } else if self.dial_at(Errand::Escape, now) <= now {
+            let cost = DIAL_EVERY / if self.is_loaded(now) { 1 } else { CALM_DISCOUNT };
+            self.budget.spend_time(now, cost.as_nanos() as u64);
+        }
+    }
+
+    pub fn note_load(&mut self, now: Time) {
+        self.loaded_at = Some(now);
+    }
+
+    pub fn is_loaded(&self, now: Time) -> bool {
+        self.loaded_at.is_some_and(|at| now - at < WORD_HOLDS_FOR)
+    }
+
+    /// Whether lateness is no reason to move now.
+    pub fn is_bearing(&self, now: Time) -> bool {
+        now < self.bears_until && self.is_loaded(now)
+    }
+
+    /// Whether it is so, or has lately been.
+    pub fn has_borne(&self, now: Time) -> bool {
+        self.times_borne > 0 && now - self.bears_until < FLIGHT_LASTS
+    }
+
+    /// When lateness next matters more.
+    pub fn ends(&self) -> [Option<Time>; 2] {
+        [Some(self.bears_until), self.loaded_at.map(|at| at + WORD_HOLDS_FOR)]
+    }
+
+    fn bear(&mut self, now: Time) {
+        if self.is_loaded(now) && self.bears_until <= now {
+            let earlier = if self.has_borne(now) { self.times_borne } else { 0 };
+            (self.bears_until, self.times_borne) =
+                (now + doubled(FIRST_BEARING, earlier), (earlier + 1).min(3));
+        }
+    }
+}
+
+impl Link {
+    /// Call it when a node has answered a ping. The nearest relay alone may well be busy, and is then worth leaving.
+    pub(super) fn look_for_load(&mut self, node: NodeId, now: Time) {
+        let Some(own) = self.in_use().filter(|own| own.node == node) else { return };
+        let is_other_busy = |busy| Some(busy) != self.relays.nearest();
+        if own.queue() > LONG_QUEUE || own.word.is_some_and(|word| word.busy.iter().any(is_other_busy)) {
+            self.settling.note_load(now);
+        }
+    }
+
+    /// Drops the complaints that another relay would earn as well. A relay may feign load, so each session is borne once.
+    pub(super) fn review_lateness(&mut self, now: Time) {
+        if !self.settling.is_loaded(now) {
+            return;
+        }
+        let is_late = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
+        let is_refuge = self.is_at_refuge(now);
+        let Some(session) = &mut self.session else { return };
+        // A sync or a change needs most of the cell, so under load it is as late at any relay.
+        let is_futile = session.is_stuck(now) || is_refuge && (is_late || now < session.busy_until);
+        if is_futile && !std::mem::replace(&mut session.was_borne, true) {
+            self.settling.bear(now);
+        }
+        if self.settling.is_bearing(now) {
+            session.stuck_until = session.stuck_until.min(now);
+            session.busy_until = session.busy_until.min(now);
+        }
+    }
+
+    /// Call it while the last session still stands.
+    pub(super) fn note_move(&mut self, to: NodeId, now: Time) {
+        use MoveReason::{Avoided, Busy, Closed, Overdue, SentAway, Stuck, Warned};
+        self.move_reason = self.reason_to_move(to, now);
+        if self.move_reason == Overdue && self.is_at_refuge(now) {
+            self.settling.bear(now);
+        }
+        if matches!(self.move_reason, Closed | Warned | Overdue | Stuck | SentAway | Busy | Avoided) {
+            self.settling.fled_at = Some(now);
+        }
+    }
+
+    /// Whether silence, unless a standby warns of it, is more likely load than a failure.
+    pub(super) fn expects_silence(&self, now: Time) -> bool {
+        let is_spent = self.settling.is_loaded(now) && now < self.settling.dial_at(Errand::Escape, now);
+        (self.settling.is_bearing(now) || is_spent) && !self.is_network_new
+    }
+
+    fn is_at_refuge(&self, now: Time) -> bool {
+        self.is_away() && self.settling.fled_at.is_some_and(|at| now - at < FLIGHT_LASTS)
+    }
+}
