@@ -18,6 +18,7 @@ use crate::{ConnectionId, Output};
 impl Link {
     /// A step of a handshake, or any bytes after it.
     pub fn handle_progress(&mut self, id: ConnectionId, now: Time) {
+        self.count_dial(id);
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
             (session.asked_at, session.is_suspected) = (None, false);
         }
@@ -117,6 +118,7 @@ impl Link {
     /// The node takes no new devices for now, and the connection has ended.
     pub fn handle_turned_away(&mut self, id: ConnectionId, retry: Duration, now: Time, rng: &mut Rng) {
         if let Some(node) = self.node_of(id) {
+            self.count_dial(id);
             self.forget(id, now, rng);
             self.settling.note_load(now);
             self.gateways.shunned.note_turned_away(node, retry, now, rng);

@@ -143,7 +143,7 @@ impl Link {
                         // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
                     }
-                    if self.session.is_some() && (self.settling.is_loaded(now) || !self.is_in_trouble(now)) {
+                    if self.has_majority() && (self.settling.is_loaded(now) || !self.is_in_trouble(now)) {
                         self.settling.pay_for_dial(now);
                     }
                     let candidate = self.open(node, self.reason_to_dial(node, now), now);
@@ -356,10 +356,8 @@ impl Link {
 
     /// When the budget allows a dial to that relay, from a session in this condition.
     fn affordable_at(&self, relay: RelayId, condition: Condition, now: Time) -> Time {
-        let is_only_late = || {
-            let has_majority = self.in_use().is_some_and(|own| own.reach() == Condition::Ready);
-            condition <= Condition::Impaired && has_majority && !self.is_overdue(now)
-        };
+        let is_only_late =
+            || condition <= Condition::Impaired && self.has_majority() && !self.is_overdue(now);
         match condition {
             _ if self.relays.visited(now).or(self.relays.preferred) == Some(relay) => now,
             Condition::Ready if self.relays.nearest() == Some(relay) => {
@@ -482,11 +480,10 @@ impl Link {
     }
 
     pub(super) fn open(&mut self, node: NodeId, reason: DialReason, now: Time) -> Connection {
-        self.count_dial(reason);
         self.connections += 1;
         let id = ConnectionId(self.connections);
         self.outputs.push_back(Output::Connect { connection: id, node });
-        Connection::new(id, node, now)
+        Connection::new(id, node, reason, now)
     }
 
     pub(super) fn adopt(

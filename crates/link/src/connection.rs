@@ -11,7 +11,7 @@ use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BoardId, Features, NodeId, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
-use crate::{ConnectionId, Output};
+use crate::{ConnectionId, DialReason, Output};
 
 /// A frame is cut here. The relay answers only whole ones, and on a slow link a large one would pass for silence.
 const FRAME_BYTES: usize = 1024;
@@ -30,6 +30,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
+    /// Until it has been counted.
+    pub reason: Option<DialReason>,
     /// The node's.
     pub release: Option<Release>,
     /// What the node said last. Only a pong shows that it has admitted the device.
@@ -55,11 +57,12 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, node: NodeId, now: Time) -> Connection {
+    pub fn new(id: ConnectionId, node: NodeId, reason: DialReason, now: Time) -> Connection {
         Connection {
             id,
             node,
             stage: Stage::Dialled,
+            reason: Some(reason),
             release: None,
             word: None,
             is_congested: false,

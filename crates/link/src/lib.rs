@@ -435,6 +435,10 @@ impl Link {
         self.session.as_ref().map(|session| &session.connection)
     }
 
+    fn has_majority(&self) -> bool {
+        self.in_use().is_some_and(|own| own.reach() == Condition::Ready)
+    }
+
     fn all(&self) -> impl Iterator<Item = &Connection> {
         self.in_use().into_iter().chain(&self.candidates).chain(&self.standby).chain(&self.consultant)
     }
@@ -482,7 +486,11 @@ impl Link {
             false if self.is_watched(now) => PING_WHEN_WATCHED,
             false => 2 * PING_IN_USE,
         };
-        let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(PING_AFTER));
+        // Pings were a third of what late nodes read.
+        let is_loaded = self.settling.is_loaded(now) && self.has_majority();
+        let is_sparing = is_loaded && (self.is_watched(now) || self.settling.is_bearing(now));
+        let gap = if is_sparing { PING_IN_USE } else { PING_AFTER };
+        let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(gap));
         // Nobody tells a device when a relay stops being busy, or goes on being so.
         let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());
         let better_is_busy =
@@ -495,7 +503,8 @@ impl Link {
             (self.was_in_use(now) && self.backoff.has_begun() && self.backoff.ends_if_served().is_none())
                 .then_some(session.connection.pinged_at + CALM_AFTER);
         let poll = own_is_busy.into_iter().chain(better_is_busy).chain(better_is_silent).chain(has_backoff);
-        Some(poll.map(|at| at.max(session.connection.pinged_at + PING_IN_USE)).fold(due, Time::min))
+        let poll_at = session.connection.pinged_at + PING_IN_USE * if is_loaded { 2 } else { 1 };
+        Some(poll.map(|at| at.max(poll_at)).fold(due, Time::min))
     }
 
     /// When the bucket will lack no more than this many tokens.

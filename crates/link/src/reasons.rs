@@ -3,7 +3,7 @@
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::{NodeId, Time};
 
-use super::Link;
+use super::{ConnectionId, Link};
 
 /// For load tests, since any 1% of devices that is at a far relay sets the slowest 1% of waits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,12 +50,15 @@ pub enum DialReason {
 }
 
 impl Link {
-    /// How many there have been.
+    /// Those that have reached a node.
     pub fn dials(&self) -> &[(DialReason, u32)] {
         &self.dials
     }
 
-    pub(super) fn count_dial(&mut self, reason: DialReason) {
+    pub(super) fn count_dial(&mut self, id: ConnectionId) {
+        let Some(reason) = self.connection(id).and_then(|connection| connection.reason.take()) else {
+            return;
+        };
         match self.dials.iter_mut().find(|(it, _)| *it == reason) {
             Some((_, count)) => *count = count.wrapping_add(1),
             None => self.dials.push((reason, 1)),

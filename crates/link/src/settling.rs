@@ -139,7 +139,7 @@ impl Link {
     /// Whether silence, unless a standby warns of it, is more likely load than a failure.
     pub(super) fn expects_silence(&self, now: Time) -> bool {
         let is_spent = self.settling.is_loaded(now) && now < self.settling.dial_at(Errand::Escape, now);
-        (self.settling.is_bearing(now) || is_spent) && !self.is_network_new
+        (self.settling.is_bearing(now) || is_spent) && self.has_majority() && !self.is_network_new
     }
 
     fn is_at_refuge(&self, now: Time) -> bool {

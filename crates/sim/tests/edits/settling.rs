@@ -92,12 +92,12 @@ fn a_device_on_a_slow_line_surveys_no_relays_each_time_that_it_wakes() {
     let (ann, group) = typist(&mut world);
     moves_while_typing(&mut world, ann, group, 240);
     world.take_traffic(ann);
-    for _ in 0..4 {
+    for _ in 0..8 {
         world.act(ann, |device| device.reconnect_now());
         assert_eq!(moves_while_typing(&mut world, ann, group, 40), 0);
     }
     let dials = world.take_traffic(ann).dials;
-    assert!(dials <= 4, "{dials} dials, though only four standbys need any");
+    assert!(dials <= 8 + 4, "{dials} dials, for eight standbys and one routine look at the others");
 }
 
 #[test]
