@@ -63,7 +63,9 @@ impl Link {
             self.outlasted = 0;
         }
         let order = self.relays.nearest_first();
-        self.look_for_load(node, now);
+        if self.is_session(id) {
+            self.look_for_load(now);
+        }
         self.measure(relay, least, is_sure, now);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
@@ -232,7 +234,7 @@ impl Link {
         // Others miss the last relay too, so its silence was a failure and no sign of load.
         if let Some((lost, _)) = self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)) {
             self.gateways.shunned.forget_busy(lost);
-            self.slowest_pong = Slowest::default();
+            (self.slowest_pong, self.settling.false_alarm_at) = (Slowest::default(), None);
         }
     }
 }

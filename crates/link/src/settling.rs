@@ -39,6 +39,8 @@ pub(super) struct Settling {
     loaded_at: Option<Time>,
     /// When it last left a relay for trouble.
     fled_at: Option<Time>,
+    /// When it last left one under load for a silence that no other relay has confirmed.
+    pub false_alarm_at: Option<Time>,
     bears_until: Time,
     times_borne: u32,
 }
@@ -96,13 +98,17 @@ impl Settling {
 }
 
 impl Link {
-    /// Call it when a node has answered a ping. The nearest relay alone may well be busy, and is then worth leaving.
-    pub(super) fn look_for_load(&mut self, node: NodeId, now: Time) {
-        let Some(own) = self.in_use().filter(|own| own.node == node) else { return };
-        let is_other_busy = |busy| Some(busy) != self.relays.nearest();
-        if own.queue() > LONG_QUEUE || own.word.is_some_and(|word| word.busy.iter().any(is_other_busy)) {
+    /// Call it when the session's node has answered a ping.
+    pub(super) fn look_for_load(&mut self, now: Time) {
+        if self.in_use().is_some_and(|own| own.queue() > LONG_QUEUE) || self.is_third_relay_busy() {
             self.settling.note_load(now);
         }
+    }
+
+    /// One that is neither in use nor the nearest, so the trouble is not just that of the nodes which the device has tried.
+    fn is_third_relay_busy(&self) -> bool {
+        let is_third = |relay| ![self.relay(), self.relays.nearest()].contains(&Some(relay));
+        self.word().is_some_and(|word| word.busy.iter().any(is_third))
     }
 
     /// Drops the complaints that another relay would earn as well. A relay may feign load, so each session is borne once.
@@ -110,11 +116,16 @@ impl Link {
         if !self.settling.is_loaded(now) {
             return;
         }
-        let is_late = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
-        let is_refuge = self.is_at_refuge(now);
+        let is_avoided = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
+        let (is_refuge, is_third_busy) = (self.is_at_refuge(now), self.is_third_relay_busy());
         let Some(session) = &mut self.session else { return };
-        // A sync or a change needs most of the cell, so under load it is as late at any relay.
-        let is_futile = session.is_stuck(now) || is_refuge && (is_late || now < session.busy_until);
+        // A sync or a change needs most of the cell, so it is as late at any relay if that is short of time.
+        let is_cell_late =
+            is_third_busy && (session.is_crowded(now) || session.connection.queue() > LONG_QUEUE);
+        let is_futile = match session.is_stuck(now) {
+            true => is_refuge || is_cell_late || self.settling.has_borne(now),
+            false => is_refuge && (is_avoided || now < session.busy_until),
+        };
         if is_futile && !std::mem::replace(&mut session.was_borne, true) {
             self.settling.bear(now);
         }
@@ -128,8 +139,8 @@ impl Link {
     pub(super) fn note_move(&mut self, to: NodeId, now: Time) {
         use MoveReason::{Avoided, Busy, Closed, Overdue, SentAway, Stuck, Warned};
         self.move_reason = self.reason_to_move(to, now);
-        if self.move_reason == Overdue && self.is_at_refuge(now) {
-            self.settling.bear(now);
+        if self.move_reason == Overdue && self.settling.is_loaded(now) {
+            self.settling.false_alarm_at = Some(now);
         }
         if matches!(self.move_reason, Closed | Warned | Overdue | Stuck | SentAway | Busy | Avoided) {
             self.settling.fled_at = Some(now);
@@ -138,8 +149,10 @@ impl Link {
 
     /// Whether silence, unless a standby warns of it, is more likely load than a failure.
     pub(super) fn expects_silence(&self, now: Time) -> bool {
-        let is_spent = self.settling.is_loaded(now) && now < self.settling.dial_at(Errand::Escape, now);
-        (self.settling.is_bearing(now) || is_spent) && self.has_majority() && !self.is_network_new
+        self.settling.false_alarm_at.is_some_and(|at| now - at < FLIGHT_LASTS)
+            && self.settling.is_loaded(now)
+            && self.has_majority()
+            && !self.is_network_new
     }
 
     fn is_at_refuge(&self, now: Time) -> bool {

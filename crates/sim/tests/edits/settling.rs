@@ -125,6 +125,10 @@ fn a_device_that_bears_lateness_leaves_a_node_that_fails_as_quickly_as_ever() {
         let ([ann], group) = team(&mut world);
         moves_while_typing(&mut world, ann, group, 40);
         make_every_relay_late(&mut world);
+        world.tamper(|packet| match packet.message {
+            Message::ToDevice(ToDevice::Pong(_)) => Fate::Delay(ms(200)),
+            _ => Fate::Deliver,
+        });
         assert_eq!(moves_while_typing(&mut world, ann, group, 18), 0);
         fault(&mut world, relay(0));
         let has_left = |world: &mut World| relay_of(world, ann).is_some_and(|it| it != relay(0));
