@@ -89,11 +89,8 @@ impl Settling {
     }
 
     fn bear(&mut self, now: Time) {
-        if self.is_loaded(now) && self.bears_until <= now {
-            let earlier = if self.has_borne(now) { self.times_borne } else { 0 };
-            (self.bears_until, self.times_borne) =
-                (now + doubled(FIRST_BEARING, earlier), (earlier + 1).min(3));
-        }
+        let earlier = if self.has_borne(now) { self.times_borne } else { 0 };
+        (self.bears_until, self.times_borne) = (now + doubled(FIRST_BEARING, earlier), (earlier + 1).min(3));
     }
 }
 
@@ -126,7 +123,7 @@ impl Link {
             true => is_refuge || is_cell_late || self.settling.has_borne(now),
             false => is_refuge && (is_avoided || now < session.busy_until),
         };
-        if is_futile && !std::mem::replace(&mut session.was_borne, true) {
+        if is_futile && self.settling.bears_until <= now && !std::mem::replace(&mut session.was_borne, true) {
             self.settling.bear(now);
         }
         if self.settling.is_bearing(now) {
