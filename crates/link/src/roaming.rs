@@ -32,10 +32,8 @@ impl Link {
         match self.relays.latency(relay).or(to_beat).filter(|_| self.roaming.is_possible) {
             Some(was) if least + CLEAR_GAIN < was => self.start_afresh(),
             Some(was) if was + CLEAR_GAIN < least => {
-                if is_own
-                    && is_sure
-                    && now - *self.roaming.further_since.get_or_insert(now) >= FURTHER_FOR_GOOD
-                {
+                let since = (is_own && is_sure).then(|| *self.roaming.further_since.get_or_insert(now));
+                if since.is_some_and(|since| now - since >= FURTHER_FOR_GOOD) {
                     self.start_afresh();
                 }
             }
