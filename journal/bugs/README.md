@@ -772,7 +772,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 ## Found beside the redesigns of 0.8
 
 - **Partly open:** [Detached boards lagged behind their space's members](followers-lag-their-space.md)
-- **Open:** [A deleted account's devices still write](ended-account-still-writes.md)
+- [A deleted account's devices still write](ended-account-still-writes.md)
 - **Open for first Welcomes:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)

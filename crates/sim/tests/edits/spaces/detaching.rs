@@ -313,6 +313,23 @@ fn so_is_a_user_whose_remover_is_lost_halfway() {
     assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "it can still write there")]
+fn a_demotion_whose_device_is_lost_halfway_reaches_the_new_group() {
+    let (mut world, [ann, bob], space, board) = with_board(19);
+    let cat = add_member(&mut world, ann, space, 2, Role::Admin);
+    let own = detach(&mut world, ann, board, Some(Role::Editor));
+    world.run_for(ms(2_000));
+    let before = world.group(cat, space).unwrap().epoch;
+    world.change(cat, space, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.run_until("it has committed", |world| world.group(cat, space).unwrap().epoch > before);
+    world.isolate(cat);
+    world.run_for(MINUTE);
+    assert_eq!(role_in(&mut world, ann, space, bob), Some(Role::Viewer));
+    assert_eq!(role_in(&mut world, ann, own, bob), Some(Role::Viewer), "it can still write there");
+}
+
 #[test]
 fn an_admin_that_was_away_neither_removes_a_colleague_turned_guest_nor_lets_a_removed_joiner_back() {
     let (mut world, [ann, bob], space, board) = with_board(16);
