@@ -171,7 +171,7 @@ def keeps_an_overtaken_edit(team: TeamHistory, call: Event) -> bool:
         return False
     own = [other for other in team.calls if other["device"] == call["device"] and other["start"] <= call["start"]]
     was_left = any(other["op"] == "set" and other["key"] == "contested" and other["exit"] != 0 for other in own)
-    told = max((other["start"] for other in own if OVERTAKEN in other["err"]), default=math.inf)
+    told = max((other["start"] for other in own if OVERTAKEN in other.get("err", "")), default=math.inf)
     failed_since = [other for other in own if other["op"] == "sync" and other["exit"] == 1 and other["start"] >= told]
     return was_left and failed_since == [call]
 
