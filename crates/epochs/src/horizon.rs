@@ -104,15 +104,16 @@ impl<H: Host> Group<'_, H> {
             rows::HORIZONS.put(store, self.id, &(), &horizon);
         }
     }
+}
 
-    /// The group is deleted. Its seats need only the way to that news.
-    pub fn drop_welcomes(&mut self) {
-        let (first, store) = (self.horizon().first, self.host.store());
-        let kept = rows::CERTIFICATES.get(store, self.id, &first).filter(|_| first > 0);
-        for hash in rows::WELCOMES.keys(store, self.id) {
-            if kept.as_ref().is_none_or(|kept| kept.choice.value != hash) {
-                rows::WELCOMES.delete(store, self.id, &hash);
-            }
+/// A deleted group's seats need only the way to that news.
+pub fn drop_welcomes_if_deleted(store: &mut dyn Store, group: GroupId) {
+    let first = rows::horizon(store, group).first;
+    let kept = rows::CERTIFICATES.get(store, group, &first).filter(|_| first > 0);
+    let is_deleted = rows::STANDING.get(store, group, &()).is_some_and(|standing| standing.is_deleted);
+    for hash in rows::WELCOMES.keys(store, group) {
+        if is_deleted && kept.as_ref().is_none_or(|kept| kept.choice.value != hash) {
+            rows::WELCOMES.delete(store, group, &hash);
         }
     }
 }

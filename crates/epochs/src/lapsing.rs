@@ -72,7 +72,6 @@ impl<H: Host> Group<'_, H> {
         rows::STANDING.put(store, id, &(), &standing);
         KEPT.delete(store, id, &());
         self.roster = Some(Arc::new(roster));
-        self.drop_welcomes();
         self.review_pool();
         self.learned.push_back(Learned {
             group: id,

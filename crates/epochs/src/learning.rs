@@ -373,9 +373,6 @@ impl<H: Host> Group<'_, H> {
         self.review_horizon(checkpoints.last().copied());
         vacated.extend(checkpoints);
         rows::drop_spent_welcomes(self.host.store(), id, vacated);
-        if advance.state.roster.is_deleted() {
-            self.drop_welcomes();
-        }
         self.finish_install(acceptor, advance.state, newest);
     }
 

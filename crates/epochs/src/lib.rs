@@ -48,6 +48,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use acceptor_row::AcceptorRow;
 use briefing::Briefing;
 use busy::{Busy, Group};
+pub use horizon::drop_welcomes_if_deleted;
 pub use host::{Caller, Host};
 use inheriting::Inheriting;
 pub use job::{Job, JobDone};

@@ -1,5 +1,7 @@
 //! What work on an idle group reads of its epochs, so that another thread can fetch that first.
 
+use std::collections::BTreeSet;
+
 use tessellate_storage::Store;
 use tessellate_wire::GroupId;
 
@@ -9,10 +11,16 @@ use super::state_rows::Part;
 
 pub use super::memory::PAGE_GROUPS;
 
+/// Which seats a change will vacate is not known yet, so a larger group's are not all fetched.
+const MOST_VACATED: usize = 16;
+
 /// Deciding and entering the next epoch.
 pub fn change(store: &dyn Store, group: GroupId) {
     [Part::Roster, Part::Observer].into_iter().for_each(|part| _ = part.read(store, group));
     rows::voted_values(store, group, &AcceptorRow::read(store, group).acceptor);
+    // A seat that is vacated frees the Welcome of the epoch that it dates from.
+    let seated = BTreeSet::from_iter(rows::SEATS.of_group(store, group).iter().map(|seat| seat.since));
+    seated.iter().take(MOST_VACATED).for_each(|epoch| _ = rows::CERTIFICATES.get(store, group, epoch));
     if let Some(standing) = rows::STANDING.get(store, group, &()) {
         history(store, group, standing.epoch);
     }

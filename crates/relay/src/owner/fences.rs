@@ -5,14 +5,15 @@
 //! of the removal. A sweep does the same for the boards that nobody touches, whose fences would otherwise be lost
 //! with this disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Rehearsal, Store, Values};
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Set, Shards, Time, Topic, encode};
 
+use super::fetching::{Gate, rehearsals};
 use super::timers::FENCE_EVERY;
 use super::topics::further_board;
 use super::{Owner, Shared};
@@ -50,6 +51,14 @@ struct Pass {
     /// No fence that the group owes was due earlier. `None` lies before the node's start.
     owed_since: Option<Time>,
     began: Time,
+    gate: Gate<Option<Stretch>>,
+}
+
+/// The boards that one step of a pass has looked at.
+struct Stretch {
+    owing: Vec<BoardId>,
+    /// Where the pass goes on, if it may have more.
+    next: Option<Vec<u8>>,
 }
 
 impl Sweep {
@@ -80,7 +89,7 @@ impl Sweep {
 impl Pass {
     fn new(group: GroupId, removals: &[u64], owed_since: Option<Time>, began: Time) -> Pass {
         let removal = *removals.last().expect("an empty list has no row");
-        Pass { group, from: group.0.to_vec(), removal, owed_since, began }
+        Pass { group, from: group.0.to_vec(), removal, owed_since, began, gate: Gate::default() }
     }
 }
 
@@ -143,7 +152,7 @@ impl<S: Store> Owner<S> {
         }
         self.shared.sweep.next_step = now + FENCE_EVERY;
         let fences = (self.shared.cx.scheduler.quantum() / MESSAGE_BYTES).clamp(1, MOST_FENCES_PER_STEP);
-        let mut looks = fences * LOOKS_PER_FENCE;
+        let (mut looks, mut parked) = (fences * LOOKS_PER_FENCE, Vec::new());
         while looks > 0
             && !self.origin.is_saturated()
             && self.disk_behind_since.is_none()
@@ -153,34 +162,68 @@ impl<S: Store> Owner<S> {
             if !self.shared.cx.owns(pass.group.shard()) {
                 continue;
             }
-            let next =
-                if self.sweep_some(&mut pass, &mut looks) { Some(pass) } else { self.shared.end_pass(&pass) };
+            let Some(Stretch { owing, next }) = self.next_stretch(&mut pass, &mut looks) else {
+                looks = looks.saturating_sub(LOOKS_PER_FENCE);
+                parked.push(pass);
+                continue;
+            };
+            owing.into_iter().for_each(|board| self.settle_further_board(board));
+            let next = match next {
+                Some(from) => Some(Pass { from, ..pass }),
+                None => self.shared.end_pass(&pass),
+            };
             self.shared.sweep.passes.extend(next);
         }
+        // They keep their turns, so that few fetches are under way.
+        parked.into_iter().rev().for_each(|pass| self.shared.sweep.passes.push_front(pass));
     }
 
-    /// Returns whether the pass may have further boards to look at.
-    fn sweep_some(&mut self, pass: &mut Pass, looks: &mut usize) -> bool {
-        let rows = Table::Authors.scan_group(&self.shared.store, pass.group, &pass.from, *looks);
-        let (last, mut never_removed) = (self.shared.group(pass.group).last_revocation(), Set::default());
-        for (key, row) in &rows {
-            pass.from = [&key[1..], &[0]].concat();
-            let is_owed = self.shared.last_loss(pass.group, &parse(row), last, &mut never_removed).is_some();
-            if is_owed {
-                self.settle_further_board(
-                    BoardId::from_bytes(&key[1..]).expect("a key holds its board's id"),
-                );
-            }
-            *looks = looks.saturating_sub(if is_owed { LOOKS_PER_FENCE } else { 1 });
-            if *looks == 0 {
-                return true;
-            }
+    /// On a cold store it first waits for the rows of authors, and then for the boards that owe fences.
+    fn next_stretch(&mut self, pass: &mut Pass, looks: &mut usize) -> Option<Stretch> {
+        let (Owner { shared, fetching, .. }, Pass { group, from, gate, .. }) = (self, pass);
+        if let Some(stretch) =
+            gate.pass(shared, fetching, None, |shared| shared.reads_of_look(*group, from))?
+        {
+            *looks = looks.saturating_sub(stretch.owing.len() * LOOKS_PER_FENCE);
+            return Some(stretch);
         }
-        false
+        let stretch = shared.look_at_boards(*group, from, looks);
+        let reads = shared.reads_for_fences(&stretch.owing);
+        gate.pass(shared, fetching, Some(stretch), |_| reads)?
     }
 }
 
 impl<S: Store> Shared<S> {
+    fn look_at_boards(&mut self, group: GroupId, from: &[u8], looks: &mut usize) -> Stretch {
+        let rows = Table::Authors.scan_group(&self.store, group, from, *looks);
+        let (last, mut never_removed) = (self.group(group).last_revocation(), Set::default());
+        let mut owing = Vec::new();
+        for (key, row) in &rows {
+            let is_owed = self.last_loss(group, &parse(row), last, &mut never_removed).is_some();
+            owing
+                .extend(is_owed.then(|| BoardId::from_bytes(&key[1..]).expect("a key holds its board's id")));
+            *looks = looks.saturating_sub(if is_owed { LOOKS_PER_FENCE } else { 1 });
+            if *looks == 0 {
+                return Stretch { owing, next: Some([&key[1..], &[0]].concat()) };
+            }
+        }
+        Stretch { owing, next: None }
+    }
+
+    fn reads_of_look(&self, group: GroupId, from: &[u8]) -> Vec<Read> {
+        let from = from.to_vec();
+        let rehearse = move |store: &mut Rehearsal| {
+            rehearsals::topic(store, Topic::of_group(group));
+            store.get(&Table::Removals.key(&group.0));
+            let rows = Table::Authors.scan_group(store, group, &from, MOST_FENCES_PER_STEP * LOOKS_PER_FENCE);
+            let authors = rows.iter().filter_map(|(_, row)| parse::<Authors>(row).devices).flatten();
+            for device in BTreeSet::from_iter(authors) {
+                store.get(&Table::Losses.key(&[&group.0[..], &encode(&device)].concat()));
+            }
+        };
+        Vec::from_iter(self.store.is_cold(Values::Small).then(|| Read::rehearsed(rehearse)))
+    }
+
     /// Call it for each edit that a board takes, once its fences are settled. A snapshot may hold anyone's.
     #[inline]
     pub(super) fn note_author(&mut self, board: BoardId, author: Option<DeviceId>) {

@@ -127,17 +127,24 @@ fn a_change_of_an_idle_group_holds_up_no_main_thread() {
     assert_eq!(change_idle_group(|_| Change::Rotate), [""; 0]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "a main thread waited")]
 fn a_groups_deletion_holds_up_no_main_thread() {
-    let blocking = change_idle_group(|_| Change::Delete);
-    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
+    assert_eq!(change_idle_group(|_| Change::Delete), [""; 0]);
 }
 
 /// An open bug.
 #[test]
 #[should_panic(expected = "a main thread waited")]
+fn a_groups_founding_holds_up_no_main_thread() {
+    let mut world = World::new(14);
+    let [ann] = world.add_users();
+    go_cold(&mut world, ms(5));
+    let group = world.group_of(ann, &[]);
+    let blocking = blocking_reads(&mut world, group);
+    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
+}
+
+#[test]
 fn fencing_a_groups_further_boards_holds_up_no_main_thread() {
     let mut world = World::new(13);
     let ([ann, bob], group) = team(&mut world);
@@ -149,8 +156,7 @@ fn fencing_a_groups_further_boards_holds_up_no_main_thread() {
     go_cold(&mut world, ms(5));
     world.commit(ann, group, Change::Remove { user: world.user(bob) });
     world.run_for(Duration::from_secs(5));
-    let blocking = blocking_reads(&mut world, group);
-    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
 }
 
 #[test]
@@ -202,17 +208,18 @@ fn a_trim_holds_up_no_main_thread() {
     assert_eq!(blocking_reads(&mut world, group), [""; 0]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "a main thread waited")]
 fn an_erasure_holds_up_no_main_thread() {
     let (mut world, group) = trim_on_cold_stores();
     go_cold(&mut world, ms(5));
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
     assert_eq!(trimmed_at(&mut world, HOME.relay, group), 0);
+    // That look was a read too, and has warmed the cache.
+    world.take_blocking_reads(HOME);
+    world.slow_reads(HOME, ms(5));
     world.run_for(Duration::from_secs(120));
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
     assert!(trimmed_at(&mut world, HOME.relay, group) > 0);
-    let blocking = blocking_reads(&mut world, group);
-    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
 }
 
 #[test]

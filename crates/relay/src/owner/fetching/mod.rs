@@ -166,7 +166,8 @@ impl<S: Store> Owner<S> {
             false => (Line::Requests(caller.session), Kind::Request),
         };
         let mut reads = self.shared.reads_for_request(caller, &request);
-        if kind == Kind::Live && self.shared.store.is_cold(Values::Small) {
+        let is_charged = kind == Kind::Live || matches!(request, Request::Submit { .. });
+        if is_charged && self.shared.store.is_cold(Values::Small) {
             reads.extend(self.shared.reads_of_rows(self.allowances.rows_to_charge(&self.shared, caller)));
         }
         let Some(place) = self.fetching.start(&mut self.shared, Some(line), kind, reads) else {

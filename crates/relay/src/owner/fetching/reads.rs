@@ -10,7 +10,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::{Holding, RepairMessage};
-use tessellate_wire::{DeviceId, GroupId, Topic, TopicKey, encode};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Topic, TopicKey, encode};
 
 use crate::epochs::{Caller, rehearsals};
 use crate::owner::Shared;
@@ -77,6 +77,7 @@ impl<S: Store> Shared<S> {
                 }
             }
             PeerMessage::AskWitness { topic, asker, .. } => guess.witness(*topic, asker.pace == Pace::Lazy),
+            PeerMessage::Witness { witness, .. } => guess.topic(witness.statement.topic),
             PeerMessage::AskNews { groups, .. } => {
                 groups.iter().take(MAX_TOPICS).for_each(|known| guess.news(Topic::Group(known.group)))
             }
@@ -134,6 +135,16 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn reads_for_listing(&self, topics: &[Topic]) -> Vec<Read> {
         let mut guess = Guess { shared: self, reads: Vec::new() };
         topics.iter().for_each(|topic| guess.topic(*topic));
+        guess.reads
+    }
+
+    pub(in crate::owner) fn reads_for_fences(&self, boards: &[BoardId]) -> Vec<Read> {
+        let mut guess = Guess { shared: self, reads: Vec::new() };
+        for board in boards {
+            guess.append(Topic::Board(*board));
+            guess.snapshots(Topic::Board(*board));
+            guess.row(Table::Authors, &board.to_bytes());
+        }
         guess.reads
     }
 
@@ -270,6 +281,10 @@ impl<S: Store> Guess<'_, S> {
         if self.shared.store.is_cold(Values::Large) && !self.shared.epochs.is_busy(group) {
             use Table::*;
             self.append(Topic::of_group(group));
+            for board in self.shared.audiences.boards_of(group).into_iter().take(MAX_ROWS) {
+                self.topic(Topic::Board(board));
+                self.snapshots(Topic::Board(board));
+            }
             self.reads.push(Read::rehearsed(move |store| rehearsals::change(store, group)));
             for table in [Attention, Scarce, Withheld, Forks, Cuts, Joins, Embargoes, Removals, Kept] {
                 self.row(table, &group.0);

@@ -6,6 +6,7 @@ use tessellate_wire::{BlobId, BoardId, Topic, TopicKey};
 use crate::owner::retention::erasures;
 use crate::owner::retention::retained::Retention;
 use crate::owner::retention::snapshot_list::Snapshots;
+use crate::owner::retention::usage::{more_to_free_key, oversized_edits_key};
 use crate::rows::Table;
 
 /// Of one table, for one topic or board.
@@ -47,15 +48,21 @@ pub fn retention(store: &impl Store, board: BoardId) -> Snapshots {
         store.get(&table.key(group));
     }
     store.get(&Table::Boards.key(&key));
+    for id in [oversized_edits_key(board), more_to_free_key(board)] {
+        store.get(&Table::Usage.key(&id));
+    }
     if let Some(Retention { queued_s: Some(queued_s), .. }) = Table::Retained.get(store, &key) {
         store.get(&Table::Erasures.key(&erasures::id(board, queued_s)));
     }
+    // That is its date while its blobs are being swept.
+    store.get(&Table::Erasures.key(&erasures::id(board, 0)));
     // A name follows the group's id or the board's key. No lane is a letter.
     rows(store, Table::Usage, &[group, b"a"].concat(), group);
     rows(store, Table::Usage, &key, &key);
     for [first, last] in BlobId::SPANS.map(|span| span.map(|blob| Topic::Blob(board, blob).key())) {
         for table in [Table::Retained, Table::Uploads] {
-            for (key, _) in store.scan(&table.key(&first)[..]..&table.key(&last)[..], MAX_ROWS) {
+            let end = [&table.key(&last)[..], &[0]].concat();
+            for (key, _) in store.scan(&table.key(&first)[..]..&end[..], MAX_ROWS) {
                 Topic::from_key(&key[1..]).into_iter().for_each(|blob| erasure(store, blob));
             }
         }

@@ -150,13 +150,6 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    pub(super) fn forget_embargoes(&mut self, group: GroupId) {
-        Table::Embargoes.delete(&mut self.store, &group.0);
-        for (key, _) in Table::Lifted.scan_group(&self.store, group, &group.0, usize::MAX) {
-            self.store.delete(&key);
-        }
-    }
-
     fn lifted(&self, board: BoardId) -> Vec<Lifted> {
         Table::Lifted.get(&self.store, &board.to_bytes()).unwrap_or_default()
     }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use tessellate_storage::{Read, Rehearsal, Store, Values};
 use tessellate_wire::{BoardId, GroupId, Topic};
 
+use crate::epochs::drop_welcomes_if_deleted;
 use crate::owner::fetching::{Fetching, Gate, rehearsals};
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
@@ -22,13 +23,12 @@ impl Erasing {
     }
 
     pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        shared.forget_embargoes(group);
-        Table::Cuts.delete(&mut shared.store, &group.0);
-        Table::Boards.delete(&mut shared.store, &group.0);
-        erase_rows(shared, group.first_board());
+        for table in [Table::Embargoes, Table::Cuts, Table::Boards] {
+            table.delete(&mut shared.store, &group.0);
+        }
         shared.logs.remove_unstored_blobs(group);
         let first = Topic::of_group(group);
-        let next = if shared.store.is_cold(Values::Small) {
+        let next = if shared.store.is_cold(Values::Large) {
             Some(first)
         } else {
             erase_from(shared, first, TOPICS_AT_ONCE)
@@ -42,6 +42,10 @@ impl Erasing {
     pub fn step(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) {
         let Some(&first) = self.0.front() else { return };
         let rehearse = move |store: &mut Rehearsal| {
+            if let Some(group) = begun_by(first) {
+                erase_group_rows(store, group);
+                rehearsals::retention(store, group.first_board());
+            }
             for topic in topics_from(store, first, TOPICS_PER_STEP + 1) {
                 match topic {
                     Topic::Board(board) => _ = rehearsals::retention(store, board),
@@ -64,6 +68,10 @@ impl Erasing {
 
 /// Returns the group's next topic, if it has more.
 fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Option<Topic> {
+    if let Some(group) = begun_by(first) {
+        erase_group_rows(&mut shared.store, group);
+        erase_rows(shared, group.first_board());
+    }
     let mut topics = topics_from(&shared.store, first, count + 1).into_iter();
     let mut last_board = None;
     for topic in topics.by_ref().take(count) {
@@ -74,6 +82,18 @@ fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Op
         }
     }
     topics.next()
+}
+
+/// The group, if this is the first of its topics.
+fn begun_by(topic: Topic) -> Option<GroupId> {
+    topic.group().filter(|group| Topic::of_group(*group) == topic)
+}
+
+fn erase_group_rows(store: &mut impl Store, group: GroupId) {
+    drop_welcomes_if_deleted(store, group);
+    for (key, _) in Table::Lifted.scan_group(store, group, &group.0, usize::MAX) {
+        store.delete(&key);
+    }
 }
 
 fn topics_from(store: &impl Store, first: Topic, count: usize) -> Vec<Topic> {

@@ -319,7 +319,7 @@ pub fn oversized_edits_key(board: BoardId) -> Vec<u8> {
 }
 
 /// Nor this one.
-fn more_to_free_key(board: BoardId) -> Vec<u8> {
+pub fn more_to_free_key(board: BoardId) -> Vec<u8> {
     board_key(board, b"more")
 }
 
