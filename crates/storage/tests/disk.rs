@@ -86,6 +86,31 @@ fn every_fetch_ends_once_and_wakes_the_core() {
     }
 }
 
+#[test]
+fn threads_that_fetch_end_after_a_crowd_and_come_back_for_the_next() {
+    use std::sync::{Arc, Barrier};
+    const CROWD: usize = 16;
+    thread_local!(static HELD: std::cell::OnceCell<Arc<()>> = const { std::cell::OnceCell::new() });
+    let dir = tempfile::tempdir().unwrap();
+    let (mut opened, _reports) = open(dir.path(), eager());
+    let (store, held) = (&mut opened.store, Arc::new(()));
+    for _ in 0..2 {
+        let (crowd, weak) = (Arc::new(Barrier::new(CROWD)), Arc::downgrade(&held));
+        let read = Read::rehearsed(move |_| {
+            HELD.with(|held| _ = held.get_or_init(|| weak.upgrade().unwrap()));
+            crowd.wait();
+        });
+        (0..CROWD).for_each(|_| _ = store.fetch(vec![read.clone()], false));
+        let (mut ended, began) = (0, std::time::Instant::now());
+        // The test's own hold, and that of the first thread.
+        while ended < CROWD || Arc::strong_count(&held) > 2 {
+            assert!(began.elapsed() < Duration::from_secs(60), "{ended} fetches have ended");
+            ended += std::iter::from_fn(|| store.poll_fetched()).count();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
 /// The system's folder for temporary files may be in memory.
 #[cfg(target_os = "linux")]
 #[test]

@@ -1,8 +1,9 @@
-//! The threads that fetch. There are as many as have been needed to keep the disk busy.
+//! The threads that fetch. There are as many as have lately been needed to keep the disk busy.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::Scope;
+use std::time::{Duration, Instant};
 
 use super::threads::Shared;
 use crate::engine::backend::Outcome;
@@ -13,6 +14,9 @@ use crate::{FetchId, Read};
 const MOST_THREADS: usize = 64;
 /// A fetch is shared among threads in parts of so many reads. Smaller ones would end sooner, and wake more threads.
 const PART_READS: usize = 8;
+/// Other threads free what these have read, and the allocator gives that back only once its thread has ended. So each but
+/// the first ends after this long, as soon as it can be spared. See `journal/half-an-hour-on-a-large-store.md`.
+const LIFE: Duration = Duration::from_secs(2);
 
 type Found = (FetchId, Vec<Finding>);
 
@@ -65,9 +69,15 @@ impl Readers {
     }
 
     /// With whether to start another thread, so that one is always idle.
-    fn next_part(&self) -> Option<(Part, bool)> {
+    fn next_part(&self, ends_at: Option<Instant>) -> Option<(Part, bool)> {
         let mut state = self.state();
         while !state.is_closed {
+            let left = ends_at.map(|at| at.saturating_duration_since(Instant::now()));
+            if left == Some(Duration::ZERO) && state.idle > 0 {
+                state.threads -= 1;
+                self.wake_one(state);
+                return None;
+            }
             if let Some(part) = state.parts.iter_mut().find_map(VecDeque::pop_front) {
                 let needs_another = state.idle == 0 && state.threads + 1 < MOST_THREADS;
                 state.threads += usize::from(needs_another);
@@ -75,7 +85,8 @@ impl Readers {
                 return Some((part, needs_another));
             }
             state.idle += 1;
-            state = self.has_work.wait(state).expect("nothing panics under this lock");
+            let patience = left.map_or(Duration::MAX, |left| if left.is_zero() { LIFE } else { left });
+            state = self.has_work.wait_timeout(state, patience).expect("nothing panics under this lock").0;
             (state.idle, state.is_waking) = (state.idle - 1, false);
         }
         None
@@ -105,16 +116,16 @@ impl Readers {
 
 /// Runs until [`Readers::close`].
 pub fn run(shared: &Shared) -> Outcome<()> {
-    std::thread::scope(|scope| read(shared, scope));
+    std::thread::scope(|scope| read(shared, scope, None));
     Ok(())
 }
 
-fn read<'a>(shared: &'a Shared, scope: &'a Scope<'a, '_>) {
-    while let Some((Part { reads, fetch }, needs_another)) = shared.readers.next_part() {
+fn read<'a>(shared: &'a Shared, scope: &'a Scope<'a, '_>, ends_at: Option<Instant>) {
+    while let Some((Part { reads, fetch }, needs_another)) = shared.readers.next_part(ends_at) {
         if needs_another {
             // If the system has no more threads to give, these will do.
             let thread = std::thread::Builder::new().name("store-read".into());
-            _ = thread.spawn_scoped(scope, || read(shared, scope));
+            _ = thread.spawn_scoped(scope, || read(shared, scope, Some(Instant::now() + LIFE)));
         }
         let mut findings = Vec::new();
         shared.report("store-read", |shared| {

@@ -65,7 +65,7 @@ struct Noting<'a, T> {
 /// Makes the read of the table alone.
 pub fn fetch(table: &impl ReadTable, read: &Read, findings: &mut Vec<Finding>) -> Outcome<()> {
     let table = &Noting { table, findings: RefCell::new(findings) };
-    View { table, sealed: None, active: &Tail::default() }.rehearse(read)
+    View { table, sealed: None, active: &Tail::default(), hashed: None }.rehearse(read)
 }
 
 impl Fetched {

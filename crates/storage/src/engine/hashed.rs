@@ -13,10 +13,8 @@ use tessellate_wire::{Hash, Map, Topic, codec};
 const LEAST_BYTES: usize = 1 << 10;
 const MOST_BYTES: usize = 16 << 20;
 
-thread_local!(static HASHED: RefCell<Hashed> = RefCell::default());
-
 #[derive(Default)]
-struct Hashed {
+pub struct Hashed {
     /// By the head before each.
     chunks: Map<(Topic, u64, Hash), Start>,
     /// Of the records that were hashed since it was last empty, and their heads.
@@ -32,11 +30,11 @@ struct Start {
 }
 
 /// The head after these encoded records, which follow `before`.
-pub fn head_after(topic: &Topic, before: Head, records: &[u8]) -> Head {
-    if records.len() < LEAST_BYTES {
-        return heads_in(topic, before, records).last().map_or(before, |(_, head)| head);
+pub fn head_after(hashed: Option<&RefCell<Hashed>>, topic: &Topic, before: Head, records: &[u8]) -> Head {
+    match hashed.filter(|_| records.len() >= LEAST_BYTES) {
+        Some(hashed) => hashed.borrow_mut().head_after(topic, before, records),
+        None => heads_in(topic, before, records).last().map_or(before, |(_, head)| head),
     }
-    HASHED.with_borrow_mut(|hashed| hashed.head_after(topic, before, records))
 }
 
 impl Hashed {

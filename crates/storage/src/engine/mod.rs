@@ -15,6 +15,7 @@ pub mod tail;
 mod topic_tail;
 pub mod wal;
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use tessellate_wire::log::{Head, LogId, Run};
 pub use self::backend::Failure;
 use self::backend::{Backend, Outcome, Work};
 use self::fetched::{Fetched, WithFetched};
+use self::hashed::Hashed;
 use self::read::View;
 pub use self::rehearsal::Rehearsal;
 use self::tail::{Change, Tail};
@@ -38,6 +40,7 @@ pub struct Engine<B> {
     ticket: Ticket,
     pub(crate) last_fetch: FetchId,
     fetched: Fetched,
+    hashed: RefCell<Hashed>,
 }
 
 impl<B: Backend> Engine<B> {
@@ -50,6 +53,7 @@ impl<B: Backend> Engine<B> {
             ticket: Ticket::default(),
             last_fetch: FetchId::default(),
             fetched: Fetched::default(),
+            hashed: RefCell::default(),
         }
     }
 
@@ -64,7 +68,7 @@ impl<B: Backend> Engine<B> {
     }
 
     fn over<'a, T>(&'a self, table: &'a T) -> View<'a, T> {
-        View { table, sealed: self.sealed.as_deref(), active: &self.active }
+        View { table, sealed: self.sealed.as_deref(), active: &self.active, hashed: Some(&self.hashed) }
     }
 
     fn seal_if_due(&mut self) {

@@ -1,5 +1,6 @@
 //! Reads: the table, overlaid with the sealed and active tails.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use tessellate_wire::log::{Head, LogId, Records, Run, head_of};
 use tessellate_wire::{Topic, codec};
 
 use super::backend::{Outcome, ReadTable};
-use super::hashed::head_after;
+use super::hashed::{Hashed, head_after};
 use super::layout::{self, Chunk, ROW, SPANS};
 use super::tail::Tail;
 use super::topic_tail::TopicTail;
@@ -20,6 +21,8 @@ pub struct View<'a, T> {
     pub table: &'a T,
     pub sealed: Option<&'a Tail>,
     pub active: &'a Tail,
+    /// Only the core has one, since there are dozens of threads that fetch.
+    pub hashed: Option<&'a RefCell<Hashed>>,
 }
 
 type Entry = (Bytes, Option<Bytes>);
@@ -80,7 +83,8 @@ impl<'a, T: ReadTable> View<'a, T> {
             .iter()
             .flat_map(|(tail, log)| log.pieces_after(position).iter().map(|piece| tail.chunk(piece)));
         let mut appends = appends.peekable();
-        let mut page = Page { topic, position, room: max_bytes, after: None, records: Vec::new() };
+        let mut page =
+            Page { topic, hashed: self.hashed, position, room: max_bytes, after: None, records: Vec::new() };
         if !is_table_void && appends.peek().is_none_or(|first| first.after.position > position) {
             for entry in self.table.range_of_about(layout::chunks_after(topic, log, position), max_bytes) {
                 let (key, value) = entry?;
@@ -161,6 +165,7 @@ fn overlay(
 /// A run being gathered from chunks.
 struct Page<'a> {
     topic: &'a Topic,
+    hashed: Option<&'a RefCell<Hashed>>,
     /// Of the next record wanted.
     position: u64,
     room: usize,
@@ -179,7 +184,7 @@ impl Page<'_> {
             return false;
         }
         let (skipped, wanted) = chunk.split_at(self.position);
-        self.after.get_or_insert_with(|| head_after(self.topic, chunk.after, skipped));
+        self.after.get_or_insert_with(|| head_after(self.hashed, self.topic, chunk.after, skipped));
         let mut rest = wanted;
         while let Ok((record, unread)) = codec::decode_first::<&[u8]>(rest) {
             let is_first = self.records.is_empty() && rest.len() == wanted.len();

@@ -40,7 +40,7 @@ impl<'a> Rehearsal<'a> {
     }
 
     fn view<R: Default>(&self, read: impl FnOnce(View<AnyTable<'a>>) -> Outcome<R>) -> R {
-        let found = read(View { table: &self.table, sealed: None, active: &self.written });
+        let found = read(View { table: &self.table, sealed: None, active: &self.written, hashed: None });
         found.map_err(|failure| self.failure.set(failure)).unwrap_or_default()
     }
 }
