@@ -212,8 +212,12 @@ impl<S: Store> Owner<S> {
         }
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
-        let is_peer = if is_sibling { handover::is_for_handover(&message) } else { shares_shards };
-        if let Some(message) = if is_peer { self.unless_cold_message(from, message) } else { Some(message) } {
+        let may_wait = match is_sibling {
+            true => matches!(message, PeerMessage::Directory(_)) || handover::is_for_handover(&message),
+            false => shares_shards,
+        };
+        if let Some(message) = if may_wait { self.unless_cold_message(from, message) } else { Some(message) }
+        {
             self.handle_fetched_message(from, shares_shards, message);
         }
     }

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
-use tessellate_storage::Store;
+use tessellate_storage::{Read, Rehearsal, Store};
 use tessellate_wire::{GroupId, Topic, UserId};
 
-use super::Owner;
+use super::fetching::{Fetching, Gate, rehearsals};
 use super::serving::lookup::Purpose;
+use super::{Owner, Shared};
 use crate::epochs::seatings;
 use crate::rows::Table;
 
@@ -32,6 +33,7 @@ pub struct DirectorySearch {
     next: Option<Option<Vec<u8>>>,
     unasked: Vec<UserId>,
     unanswered: BTreeSet<UserId>,
+    gate: Gate,
 }
 
 impl Upgrade {
@@ -70,7 +72,7 @@ impl<S: Store> Owner<S> {
     fn search_for_uncarried_revocations(&mut self) {
         let search = &mut self.upgrade.directories;
         if !search.is_done && search.unasked.is_empty() && search.unanswered.is_empty() {
-            search.take_step(&mut self.shared.store);
+            search.take_step(&mut self.shared, &mut self.fetching);
         }
         for user in std::mem::take(&mut search.unasked) {
             if !self.shared.cx.owns(Topic::Keys(user).shard()) {
@@ -90,14 +92,23 @@ impl DirectorySearch {
         self.unanswered.remove(&user)
     }
 
-    fn take_step(&mut self, store: &mut impl Store) {
+    fn take_step(&mut self, shared: &mut Shared<impl Store>, fetching: &mut Fetching) {
+        let store = &mut shared.store;
         if let Some(next) = self.next.take() {
             Table::DirectoriesDue.put(store, &[], &next);
         }
         let Some(from) = next_step(store, Table::DirectoriesDue, Vec::new()) else {
             return self.is_done = true;
         };
-        let topics = store.topics(&from, TOPICS_PER_STEP + 1);
+        let first = from.clone();
+        let rehearse = move |store: &mut Rehearsal| {
+            let topics = store.topics(&first, TOPICS_PER_STEP + 1).into_iter();
+            topics.filter(|it| matches!(it, Topic::Keys(_))).for_each(|it| rehearsals::directory(store, it));
+        };
+        if self.gate.pass(shared, fetching, (), |_| vec![Read::rehearsed(rehearse)]).is_none() {
+            return;
+        }
+        let topics = shared.store.topics(&from, TOPICS_PER_STEP + 1);
         self.next = Some(topics.get(TOPICS_PER_STEP).map(|topic| topic.key().to_vec()));
         for topic in topics.into_iter().take(TOPICS_PER_STEP) {
             if let Topic::Keys(user) = topic {

@@ -132,6 +132,17 @@ fn a_groups_deletion_holds_up_no_main_thread() {
     assert_eq!(change_idle_group(|_| Change::Delete), [""; 0]);
 }
 
+#[test]
+fn the_check_of_a_change_against_directories_holds_up_no_main_thread() {
+    let mut world = World::new(15);
+    let ([ann, bob], group) = team(&mut world);
+    go_cold(&mut world, ms(5));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    let directory = Topic::Keys(world.user(ann)).key();
+    let mut keys = world.nodes().into_iter().flat_map(|node| world.take_blocking_reads(node));
+    assert_eq!(keys.find(|key| key[1..].starts_with(&directory)), None);
+}
+
 /// An open bug.
 #[test]
 #[should_panic(expected = "a main thread waited")]

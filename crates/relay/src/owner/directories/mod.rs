@@ -36,7 +36,7 @@ impl<S: Store> Owner<S> {
 
     fn tell_own_node(&mut self, to: NodeId, message: DirectoryMessage) {
         match to == self.shared.cx.id {
-            true => self.handle_directory_message(to, message),
+            true => self.handle_peer(to, PeerMessage::Directory(message)),
             false => self.shared.cx.send(to, Lane::Control, &PeerMessage::Directory(message)),
         }
     }

@@ -189,7 +189,7 @@ impl<S: Store> Owner<S> {
             },
             PeerMessage::Repair(RepairMessage::Pulled { .. }) => (Some(Line::Pulled(from)), Kind::Upkeep),
             PeerMessage::Repair(_) | PeerMessage::Epoch(_) => (None, Kind::Upkeep),
-            PeerMessage::LastSent { .. } => (None, Kind::Live),
+            PeerMessage::LastSent { .. } | PeerMessage::Directory(_) => (None, Kind::Live),
             _ => (None, Kind::Question),
         };
         let reads = self.shared.reads_for_message(&message);

@@ -8,7 +8,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{EpochPeerMessage, Findings, Report, Subject};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
-use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::peer::{DirectoryMessage, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Topic, TopicKey, encode};
 
@@ -30,7 +30,6 @@ const MAX_ROWS: usize = 32;
 const MAX_SEATS: usize = 4096;
 const LEAST_SHARE_BYTES: usize = 4 << 10;
 const OUTLINED_BYTES: usize = 8 << 10;
-const DIRECTORY_BYTES: usize = 64 << 10;
 
 struct Guess<'a, S> {
     shared: &'a Shared<S>,
@@ -82,6 +81,9 @@ impl<S: Store> Shared<S> {
                 groups.iter().take(MAX_TOPICS).for_each(|known| guess.news(Topic::Group(known.group)))
             }
             PeerMessage::AskListing(question) => guess.directory(Topic::Keys(question.user)),
+            PeerMessage::Directory(DirectoryMessage::Check { check, .. }) => {
+                guess.directory(Topic::Keys(check.user))
+            }
             // It must not come after an epoch that removes the device, so it does not wait while one is being made.
             PeerMessage::LastSent { board, device, .. } if !self.epochs.is_busy(board.group) => {
                 let topic = Topic::Board(*board);
@@ -272,7 +274,7 @@ impl<S: Store> Guess<'_, S> {
 
     fn directory(&mut self, topic: Topic) {
         if self.shared.store.is_cold(Values::Large) {
-            self.reads.push(Read::Records { topic, cursor: Heads::new(), max_bytes: DIRECTORY_BYTES });
+            self.reads.push(Read::rehearsed(move |store| super::rehearsals::directory(store, topic)));
         }
     }
 

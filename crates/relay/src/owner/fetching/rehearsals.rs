@@ -1,16 +1,19 @@
 //! The reads that trims, erasures and moves have in common. They are made on other threads, and nothing uses the results.
 
 use tessellate_storage::Store;
+use tessellate_wire::log::Heads;
 use tessellate_wire::{BlobId, BoardId, Topic, TopicKey};
 
 use crate::owner::retention::erasures;
 use crate::owner::retention::retained::Retention;
 use crate::owner::retention::snapshot_list::Snapshots;
 use crate::owner::retention::usage::{more_to_free_key, oversized_edits_key};
+use crate::owner::serving::backfill::read_page;
 use crate::rows::Table;
 
 /// Of one table, for one topic or board.
 const MAX_ROWS: usize = 257;
+const DIRECTORY_BYTES: usize = 64 << 10;
 
 /// Loading the topic.
 pub fn topic(store: &impl Store, topic: Topic) {
@@ -25,6 +28,12 @@ pub fn topic(store: &impl Store, topic: Topic) {
     if let Topic::Blob(..) = topic {
         store.get(&Table::Released.key(&topic.key()));
     }
+}
+
+/// Looking up a user's keys.
+pub fn directory(store: &impl Store, keys: Topic) {
+    store.get(&Table::Released.key(&keys.key()));
+    read_page(store, &keys, &store.logs(&keys), &Heads::new(), DIRECTORY_BYTES);
 }
 
 /// Taking the topic off the books.
