@@ -40,6 +40,8 @@ We played it once with builds of 0.6.0 (230106d0), 0.7.0 (1bf4b821) and this tre
 
 `upgrades.rs` has the same refusals as tests, with made-up greetings. It also turns the feature on with no node running, for an operator who has only 0.8 at hand.
 
+`audit/mixed.py --short` then upgraded from 0.7.0's release build to a debug build of this tree under load, rolled one relay back and turned on `teams`. All 24 rules held, and no editor stalled for over 0.1 s. The long run was not played.
+
 ## What went, and what stayed
 
 The design review expected under 500 lines to go, and far fewer did. Almost all that names an old release reads what it *stored*.

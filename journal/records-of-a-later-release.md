@@ -24,3 +24,7 @@ Its test has the same two bytes in the same log as `a_device_that_lacks_a_featur
 The way out is a promise that no later release puts content in a record which no member has signed. Such a record would then hold up only snapshots, and syncs in which a removed writer's edit waits. We did not build that, since it binds every later release to spare a stall that an upgrade ends.
 
 The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. The simulator has one release's code, so it is `scripts/mixed-releases` that merges a real later payload after an upgrade.
+
+## The rule in full
+
+A real record of a later release comes only with a feature that the federation has turned on. The device's own relay could hide a feature, so witnesses sign for those after `safeguards`. A device gives up a removed writer's record once three relays have named no feature that it lacks, and keeps waiting if two name one.
