@@ -380,10 +380,10 @@ impl Origin {
         if earlier
             .is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len())
         {
-            batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
+            let replaced = earlier.map(|index| batch.receipts.remove(index));
             batch.receipts.push(receipt);
             let (unsaved, waited) = (batch.unsaved_authors(), shared.cx.now() - batch.sent_at);
-            batch.tell_authors(&mut shared.audiences.links);
+            batch.tell_authors(&mut shared.audiences.links, replaced.as_ref());
             (batch.unsaved_authors()..unsaved).for_each(|_| shared.cx.counters.time_to_save.record(waited));
         }
         self.forget_if_answered(&root);
@@ -574,11 +574,16 @@ impl SentBatch {
         Some(own)
     }
 
-    /// Passes on the newest receipt, and drops the authors that need no more.
-    fn tell_authors(&mut self, links: &mut Downlinks) {
+    /// Passes on the newest receipt to the authors that it has news for, and drops those that need no more. A peer signs
+    /// again whenever a board's gap is filled, which in a large batch concerns few of them.
+    fn tell_authors(&mut self, links: &mut Downlinks, replaced: Option<&Receipt>) {
         let SentBatch { tree, authors, receipts, .. } = self;
         let Some(newest) = receipts.last() else { return };
         let (mut further, mut saved) = (None::<Bytes>, None);
+        let says = |Receipt { statement: Stored { except, stale, .. }, .. }: &Receipt, leaf: &u16| {
+            (except.binary_search(leaf).is_err(), stale.contains(leaf))
+        };
+        let is_news = |leaf: &u16| says(newest, leaf) != replaced.map(|it| says(it, leaf)).unwrap_or_default();
         authors.retain_mut(|author| {
             // Honest relays list their exceptions in order, and the author checks for itself.
             let signers_of = |leaf: &u16| {
@@ -588,13 +593,13 @@ impl SentBatch {
             };
             let (fewest, most) = (author.leaves.iter().map(signers_of))
                 .fold((usize::MAX, 0), |(fewest, most), signers| (fewest.min(signers), most.max(signers)));
-            if author.is_told {
+            if author.is_told && author.leaves.iter().any(is_news) {
                 let is_awaited = author.signers < SAVED_RELAYS || author.awaits_settling;
                 let pace = if is_awaited { Pace::Soon } else { Pace::Lazy };
                 let message =
                     further.get_or_insert_with(|| links.arena.encode(&ToDevice::Receipt(newest.clone())));
                 links.reply_encoded(author.session, pace, message.clone());
-            } else if most >= SAVED_RELAYS {
+            } else if !author.is_told && most >= SAVED_RELAYS {
                 author.is_told = true;
                 let empty =
                     || ToDevice::Saved(SavedProof { records: Proof::default(), receipts: receipts.clone() });
