@@ -15,6 +15,8 @@ use crate::context::Context;
 
 /// So many make no difference to a node.
 const FEW_SESSIONS: usize = 32;
+/// Beyond those, one connection in so many is sent away in a tick. A node at its peak takes in about a thousand a second.
+const SENT_ONE_IN: usize = 64;
 
 #[derive(Default)]
 pub struct Shedding {
@@ -58,7 +60,8 @@ impl Shedding {
 impl Gateway {
     /// Asks the viewers of the ladder's share of the lively boards to go to another relay. A larger share includes a
     /// smaller. They go by board, since an edit takes the detour if either end has moved. Other devices go last, because
-    /// they would only ask the next node for everything again.
+    /// they would only ask the next node for everything again. They all go to one node, and see nothing while they queue
+    /// there, so they go only as fast as it can take them.
     pub(super) fn shed(&mut self, cx: &mut Context) {
         let (now, share) = (cx.now(), cx.ladder.sent_away());
         let Shedding { hushed, sent_away, lively, working } = &mut self.shedding;
@@ -77,16 +80,26 @@ impl Gateway {
         if share == 0.0 || cx.ladder.strain() < SHORT_WAIT {
             return;
         }
-        let boards = lively.keys().filter(|board| place(board.shard().0.into()) <= share);
-        let audiences = boards.filter_map(|board| self.audiences.get(&Topic::Board(*board)));
+        let most = match cx.peers.nearest_ready() {
+            _ if cx.ladder.rung() == Rung::Starved => usize::MAX,
+            Some((_, strain)) if strain >= SHORT_WAIT.max(cx.ladder.strain() / 2) => 0,
+            _ => FEW_SESSIONS.max(self.sessions.len() / SENT_ONE_IN),
+        };
+        let mut boards = Vec::from_iter(lively.keys().filter(|board| place(board) <= share));
+        boards.sort_unstable_by(|one, other| place(one).total_cmp(&place(other)).then(one.cmp(other)));
+        let audiences = boards.into_iter().filter_map(|board| self.audiences.get(&Topic::Board(*board)));
         let mut leaving = Vec::from_iter(audiences.flatten().map(|(id, _)| *id));
-        if !leaving.is_empty() {
+        if most > 0 && !leaving.is_empty() {
             cx.ladder.note_viewers_sent();
         }
         if share == 1.0 {
             leaving.extend(at_work);
         }
+        let enough = sent_away.len().saturating_add(most);
         for id in leaving {
+            if sent_away.len() == enough {
+                return cx.ladder.note_devices_left(now);
+            }
             sent_away.entry(id).or_insert_with(|| {
                 let span = cx.ladder.away_for(now);
                 let span = span.start + (span.end - span.start) * (cx.random() % 1000) as u32 / 1000;
@@ -98,6 +111,6 @@ impl Gateway {
 }
 
 /// From 0 to 1, by the golden ratio, which spreads any run of numbers evenly.
-fn place(number: u64) -> f32 {
-    number.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32
+fn place(board: &BoardId) -> f32 {
+    u64::from(board.shard().0).wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32
 }

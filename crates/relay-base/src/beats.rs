@@ -20,6 +20,9 @@ const STEADY_RECORDS_PER_S: [f32; 2] = [200.0, 800.0];
 /// their signatures, and a topic's records in one share an entry.
 const BULK_RECORDS_PER_S: f32 = 10_000.0;
 const MOST_STRETCH: f32 = 4.0;
+/// So many records cost far more than the batch or sync that they share. Waiting for more would save an overloaded node
+/// next to nothing, and make devices recall their edits and peers pull what is still in an open batch.
+const ENOUGH_RECORDS: f32 = 128.0;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Haste {
@@ -75,13 +78,16 @@ pub struct Beats {
     pub has_synced: bool,
     counted_at: Time,
     records_per_s: f32,
+    copied: u64,
+    copies_per_s: f32,
 }
 
 impl Beats {
-    /// The node has put this many records in batches since the last call.
-    pub fn count(&mut self, now: Time, records: usize) {
-        let then = std::mem::replace(&mut self.counted_at, now);
-        self.records_per_s = records as f32 / (now - then).as_secs_f32().max(0.001);
+    /// The node has put this many records in batches since the last call, and has `copied` so many since its start.
+    pub fn count(&mut self, now: Time, records: usize, copied: u64) {
+        let seconds = (now - std::mem::replace(&mut self.counted_at, now)).as_secs_f32().max(0.001);
+        self.records_per_s = records as f32 / seconds;
+        self.copies_per_s = (copied - std::mem::replace(&mut self.copied, copied)) as f32 / seconds;
     }
 
     pub fn take(&mut self, now: Time, work: Work, spacing: Spacing) -> Beat {
@@ -125,7 +131,10 @@ impl Beats {
         let for_bulk = usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S));
         let left_out = STEADY_RECORDS_PER_S.iter().filter(|rate| self.records_per_s > **rate).count() as u32;
         let for_load = usual * (1 + left_out);
-        let own = own.max(for_bulk);
+        let until_enough =
+            |per_s: f32| Duration::from_secs_f32(ENOUGH_RECORDS / per_s.max(1.0)).max(STARVED_BEAT);
+        let own = own.min(until_enough(self.records_per_s + self.copies_per_s)).max(for_bulk);
+        let peers = peers.min(until_enough(self.records_per_s));
         // To the nearest beat.
         let after =
             |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
@@ -152,7 +161,7 @@ mod tests {
     /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.
     fn counts(records_per_s: usize, work: Work) -> [u32; 4] {
         let (mut beats, mut counts) = (Beats::default(), [0; 4]);
-        beats.count(Time(1_000_000), records_per_s);
+        beats.count(Time(1_000_000), records_per_s, 0);
         for ms in 1000..3000 {
             let Beat { batches, links, sync, unhurried, .. } = beats.take(Time(1000 * ms), work, SPACING);
             for (count, is_done) in counts.iter_mut().zip([batches, links, sync, unhurried]) {
@@ -190,7 +199,7 @@ mod tests {
     #[test]
     fn what_is_unhurried_shares_the_urgent_syncs() {
         let (mut beats, mut last_served, mut syncs) = (Beats::default(), 0, 0);
-        beats.count(Time(1_000_000), 2_000);
+        beats.count(Time(1_000_000), 2_000, 0);
         for ms in 1000..3100 {
             let sync = Some(if ms % 7 == 0 { Haste::Urgent } else { Haste::Unhurried });
             let beat = beats.take(Time(1000 * ms), Work { sync, ..ALL }, SPACING);

@@ -145,6 +145,11 @@ impl Ladder {
         self.has_sent_viewers = true;
     }
 
+    /// Some have yet to be sent away, so the node has not shown that it is slow without them.
+    pub fn note_devices_left(&mut self, now: Time) {
+        self.since = now;
+    }
+
     pub fn set_detour(&mut self, detour: Duration) {
         self.detour = detour.min(LONGEST_DETOUR);
     }

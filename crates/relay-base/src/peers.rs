@@ -191,10 +191,10 @@ impl Peers {
         answering.filter_map(|(_, peer)| peer.distance).min()
     }
 
-    /// The distance of the nearest peer that could take this node's devices.
-    pub fn nearest_ready(&self) -> Option<Duration> {
+    /// The distance and the strain of the nearest peer that could take this node's devices.
+    pub fn nearest_ready(&self) -> Option<(Duration, Duration)> {
         let ready = self.iter().filter(|(_, peer)| peer.is_up && peer.health.is_ready());
-        ready.filter_map(|(_, peer)| peer.distance).min()
+        ready.filter_map(|(_, peer)| Some((peer.distance?, peer.health.strain()))).min()
     }
 
     /// A node that has only just started, or that owns nothing, has no evidence and assumes the best.

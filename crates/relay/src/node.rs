@@ -425,7 +425,11 @@ impl<S: Store> Node<S> {
         self.exchange_locally();
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.beats.count(now, self.owner.take_batched_count());
+            self.beats.count(
+                now,
+                self.owner.take_batched_count(),
+                self.owner.shared.cx.counters.records_copied,
+            );
             self.climb(now);
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
@@ -548,7 +552,7 @@ impl<S: Store> Node<S> {
             && cx.peers.iter().any(|(_, peer)| !peer.is_up || peer.health.room == 0);
         let others = cx.peers.strain_of_two().filter(|_| !is_refuge);
         cx.ladder.set_requests_strain(requests_strain);
-        cx.ladder.set_detour(cx.peers.nearest_ready().unwrap_or_default());
+        cx.ladder.set_detour(cx.peers.nearest_ready().map(|(distance, _)| distance).unwrap_or_default());
         cx.ladder.set_few_devices(!self.gateway.has_devices_to_shed());
         cx.ladder.tick(now, others);
         audiences.cursor_stretch = cx.ladder.cursor_stretch();

@@ -37,6 +37,7 @@ mod full_networks;
 mod gestures;
 mod grafts;
 mod guests;
+mod herds;
 mod history;
 mod last_sent;
 mod late_receipts;

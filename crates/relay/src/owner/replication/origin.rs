@@ -583,7 +583,8 @@ impl SentBatch {
         let says = |Receipt { statement: Stored { except, stale, .. }, .. }: &Receipt, leaf: &u16| {
             (except.binary_search(leaf).is_err(), stale.contains(leaf))
         };
-        let is_news = |leaf: &u16| says(newest, leaf) != replaced.map(|it| says(it, leaf)).unwrap_or_default();
+        let is_news =
+            |leaf: &u16| says(newest, leaf) != replaced.map(|it| says(it, leaf)).unwrap_or_default();
         authors.retain_mut(|author| {
             // Honest relays list their exceptions in order, and the author checks for itself.
             let signers_of = |leaf: &u16| {
