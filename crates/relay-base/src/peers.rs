@@ -11,7 +11,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Shards, Ti
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
-    QUEUED_ROUND_TRIP, RETURN_SPREAD, SHORT_WAIT, SILENCE, STARVED_BEAT, WIDEST_SPACING,
+    QUEUED_ROUND_TRIP, QUIET, RETURN_SPREAD, SHORT_WAIT, SILENCE, STARVED_BEAT, WIDEST_SPACING,
 };
 
 /// A route may become longer, so the least round trip is forgotten by this much with each heartbeat.
@@ -242,7 +242,9 @@ impl Peers {
 
     /// The most strain at the two ready relays that have the least, if two are ready.
     pub fn strain_of_two(&self) -> Option<Duration> {
-        self.least_first(Health::strain, |peer| peer.health.is_ready()).get(SAVED_RELAYS - 1).copied()
+        self.least_first(|peer| peer.health.strain(), |peer| peer.health.is_ready())
+            .get(SAVED_RELAYS - 1)
+            .copied()
     }
 
     /// Those of these nodes that answer and are not behind, with their round trips. Others that answer make up the
@@ -287,8 +289,12 @@ impl Peers {
 
     /// The wait at the two promptest relays, which are all that a majority needs. It is at most what two report, so that
     /// no single one can slow the others' edits.
-    pub fn shared_wait(&self) -> Duration {
-        let waits = self.least_first(Health::wait, |_| true);
+    pub fn shared_wait(&self, now: Time) -> Duration {
+        // One that is too starved to answer would keep its last, short wait. It may also be only paused, so this adds little.
+        let wait = |peer: &Peer| {
+            peer.health.wait().max(2 * WIDEST_SPACING * (now - peer.answered_at > QUIET).into())
+        };
+        let waits = self.least_first(wait, |_| true);
         waits.len().checked_sub(2).map_or(Duration::ZERO, |most| waits[most.min(MAJORITY - 2)])
     }
 
@@ -419,12 +425,12 @@ impl Peers {
     /// The worst figure of each relay whose answering nodes are all so.
     fn least_first(
         &self,
-        of: fn(&Health) -> Duration,
+        of: impl Fn(&Peer) -> Duration,
         is_so: fn(&Peer) -> bool,
     ) -> SmallVec<[Duration; RELAYS]> {
         let worst = |relay| {
             let answering = self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
-            answering.map(|(_, peer)| of(&peer.health)).max().filter(|_| self.all_answering(relay, is_so))
+            answering.map(|(_, peer)| of(peer)).max().filter(|_| self.all_answering(relay, is_so))
         };
         let mut figures: SmallVec<_> = RelayId::ALL.into_iter().filter_map(worst).collect();
         figures.sort_unstable();

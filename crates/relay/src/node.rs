@@ -604,7 +604,7 @@ impl<S: Store> Node<S> {
             usual: (cx.limits.batch_spacing() * cx.ladder.turn_stretch())
                 .max(STARVED_BEAT * is_starved.into()),
             own: spacing_for(cx.health.wait()),
-            peers: spacing_for(cx.peers.shared_wait()).max(cx.peers.least_spacing()),
+            peers: spacing_for(cx.peers.shared_wait(cx.now())).max(cx.peers.least_spacing()),
         }
     }
 

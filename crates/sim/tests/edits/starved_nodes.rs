@@ -112,9 +112,7 @@ fn origins_send_fewer_batches_while_three_relays_are_behind_and_for_no_longer() 
     assert_fewer_batches_while_three_relays_are_behind(false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "too many batches")]
 fn origins_send_as_few_batches_for_a_group_that_was_founded_in_two_epochs() {
     assert_fewer_batches_while_three_relays_are_behind(true);
 }
