@@ -1,22 +1,24 @@
 //! Threads for the core's slow work.
 
 use std::io;
-use std::sync::{Arc, Mutex, mpsc};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tessellate_relay::{BucketJob, BucketSettings, Job, Pool};
+use crossbeam_channel::{RecvTimeoutError, Sender};
+use tessellate_relay::{BucketJob, BucketSettings, Job, JobDone, Pool};
 
 use crate::bucket::BucketJobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::memory::Tidier;
 use crate::services::yield_to_live_work;
+use crate::timers::TIDY_EVERY;
 
 /// The threads end when this is dropped. The core bounds how many jobs it has under way.
 pub struct Jobs {
     bucket: Option<BucketJobs>,
-    greetings: mpsc::Sender<Job>,
-    epochs: mpsc::Sender<Job>,
-    lookups: mpsc::Sender<Job>,
-    large_lookups: mpsc::Sender<Job>,
+    greetings: Sender<Job>,
+    epochs: Sender<Job>,
+    lookups: Sender<Job>,
+    large_lookups: Sender<Job>,
 }
 
 impl Jobs {
@@ -53,22 +55,27 @@ impl Jobs {
     }
 }
 
-fn start_pool(name: &str, threads: usize, mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
-    let (sender, receiver) = mpsc::channel::<Job>();
-    let receiver = Arc::new(Mutex::new(receiver));
+fn start_pool(name: &str, threads: usize, mailbox: &Mailbox) -> io::Result<Sender<Job>> {
+    let (sender, receiver) = crossbeam_channel::unbounded::<Job>();
     for _ in 0..threads {
         let (receiver, mailbox) = (receiver.clone(), mailbox.clone());
-        let next = move || receiver.lock().ok()?.recv().ok();
         std::thread::Builder::new().name(name.into()).spawn(move || {
             yield_to_live_work();
             let mut tidier = Tidier::new();
-            while let Some(job) = next() {
-                // The core would wait for this job for ever. The panic has been logged.
-                let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
-                mailbox.post(Input::JobDone(Box::new(done.unwrap_or_else(|_| std::process::exit(1)))));
+            loop {
+                match receiver.recv_timeout(TIDY_EVERY) {
+                    Ok(job) => mailbox.post(Input::JobDone(Box::new(run(job)))),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
                 tidier.tidy_if_due();
             }
         })?;
     }
     Ok(sender)
+}
+
+fn run(job: Job) -> JobDone {
+    // The core would wait for this job for ever. The panic has been logged.
+    catch_unwind(AssertUnwindSafe(|| job.run())).unwrap_or_else(|_| std::process::exit(1))
 }

@@ -14,7 +14,7 @@ pub const WATCH_CLOSELY_EVERY: Duration = Duration::from_millis(10);
 pub const LONGEST_HANDLING: Duration = Duration::from_millis(60);
 /// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
-/// A thread that has run a job gives back its free memory.
+/// A thread for jobs gives back its free memory.
 pub const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A node compares its blocklist with one sibling's.
 pub const COMPARE_BLOCKLISTS_EVERY: Duration = Duration::from_secs(5);

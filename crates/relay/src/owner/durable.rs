@@ -88,6 +88,11 @@ impl WhenSynced {
         self.wait(now) >= STUCK_SYNC
     }
 
+    pub fn shrink(&mut self) {
+        self.uncommitted.shrink_to(2 * self.uncommitted.len());
+        self.committed.shrink_to(2 * self.committed.len());
+    }
+
     pub fn poll(&mut self) -> Option<Held> {
         self.committed.pop_front_if(|(ticket, _)| *ticket <= self.synced).map(|(_, held)| held)
     }

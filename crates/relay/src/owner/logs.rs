@@ -21,6 +21,8 @@ pub struct Logs {
     topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
     /// One record asks for its topic many times in a row. This place is checked before use.
     likely: usize,
+    /// The most that `topics` has had since its boxes were last moved together.
+    most: usize,
     /// Those among `topics`.
     further_boards: BTreeSet<BoardId>,
     /// Blobs that the store lacked when they were loaded, so that erasing their group could miss them.
@@ -101,11 +103,18 @@ impl Logs {
         &mut self,
         mut is_idle: impl FnMut(&Topic, &mut TopicState) -> bool,
     ) -> Vec<(Topic, Usage)> {
+        self.most = self.most.max(self.topics.len());
         let idle = self.topics.extract_if(.., |topic, state| is_idle(topic, state));
         let uncounted = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
         self.further_boards.retain(|board| self.topics.contains_key(&Topic::Board(*board)));
         self.unstored_blobs.retain(|(board, blob)| self.topics.contains_key(&Topic::Blob(*board, *blob)));
         self.topics.shrink_to(self.topics.len() * 2);
+        if self.topics.len() < self.most / 2 {
+            // What a crowd leaves is scattered, and keeps all of the allocator's pages resident.
+            #[expect(clippy::replace_box, reason = "new boxes fill only a few")]
+            self.topics.values_mut().for_each(|state| *state = Box::new(std::mem::take(&mut **state)));
+            self.most = 0;
+        }
         uncounted
     }
 

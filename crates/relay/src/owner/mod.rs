@@ -519,6 +519,8 @@ impl<S: Store> Owner<S> {
 
     pub fn sweep(&mut self) {
         self.shared.evict_topics();
+        self.shared.when_synced.shrink();
+        self.pulls.shrink();
         self.tidy_fetching();
         self.settle_allowances();
         self.shared.audiences.sweep(self.shared.cx.now());

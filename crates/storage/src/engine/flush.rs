@@ -14,12 +14,16 @@ const CHUNK_BYTES: usize = 32 * 1024;
 const CHUNK_RECORDS: u64 = 512;
 
 const REMEMBERED_TOPICS: usize = 57_000;
+/// Spans are forgotten after one or two times as many, so that a burst leaves no memory behind.
+const REMEMBERED_FLUSHES: u8 = 2;
 
 /// The spans that recent flushes wrote. Reading them back is the dearest part of a flush.
 #[derive(Default)]
 pub struct RecentSpans {
     newer: Map<Topic, Vec<LogSpan>>,
     older: Map<Topic, Vec<LogSpan>>,
+    /// Those that have added to `newer`.
+    flushes: u8,
     /// How many the last flush changed.
     pub last_topics: usize,
 }
@@ -49,7 +53,7 @@ pub fn flush(
                 changes.logs.iter().try_for_each(|log| flush.extend_log(topic, log))
             }
         })?;
-        recent.last_topics = places.len();
+        recent.end_flush(places.len());
         sink(CHECKPOINT, Some(&codec::encode(&checkpoint)))?;
         tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
         places.into_iter().try_for_each(|(topic, place)| {
@@ -64,10 +68,18 @@ impl RecentSpans {
         self.newer.remove(topic).or_else(|| self.older.remove(topic))
     }
 
+    fn end_flush(&mut self, topics: usize) {
+        (self.last_topics, self.flushes) = (topics, self.flushes + 1);
+        if self.flushes == REMEMBERED_FLUSHES {
+            (self.older, self.flushes) = (std::mem::take(&mut self.newer), 0);
+        }
+    }
+
     fn remember(&mut self, topic: Topic, mut spans: Vec<LogSpan>) {
         if self.newer.len() >= REMEMBERED_TOPICS {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
+            self.flushes = 0;
         }
         spans.shrink_to_fit();
         self.newer.insert(topic, spans);

@@ -164,6 +164,10 @@ impl Pulls {
         self.has_work = true;
     }
 
+    pub fn shrink(&mut self) {
+        self.backlogs.values_mut().for_each(|backlog| backlog.ready.shrink_to(2 * backlog.ready.len()));
+    }
+
     /// Urgent pulls start whatever `is_backlog_due` says. Returns whether it [asked for epochs](asks_for_epochs).
     pub fn start(
         &mut self,
