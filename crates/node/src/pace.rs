@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use crate::timers::{BACKLOG_TURN, PACE_REVIEWED_EVERY};
 
 /// The shares of its time in turns from which a node is busy, and below which it no longer is. Fewer turns take about
-/// a third less, since helpers then get the writes.
+/// a fifth less, so it stays busy only while it would be so with both.
 const BUSY_FROM: f32 = 0.55;
-const BUSY_UNTIL: f32 = 0.3;
+const BUSY_UNTIL: f32 = 0.45;
 
 pub struct Pace {
     usual: Duration,
@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_node_turns_only_at_beats_until_it_has_far_less_to_do() {
+    fn a_busy_node_turns_only_at_beats_until_it_would_not_be_busy_with_more_turns() {
         let (mut now, mut pace) = (Instant::now(), Pace::new(MS * 5 / 2, Instant::now()));
         let mut waits_for_beat_at = |percent: u32| {
             for _ in 0..400 {
@@ -83,6 +83,6 @@ mod tests {
             }
             pace.next_turn(now, now + 5 * MS, 1, false).is_empty()
         };
-        assert_eq!([45, 65, 45, 20, 45].map(&mut waits_for_beat_at), [false, true, true, false, false]);
+        assert_eq!([50, 60, 50, 40, 50].map(&mut waits_for_beat_at), [false, true, true, false, false]);
     }
 }
