@@ -11,11 +11,14 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const LEAST_MAPPING_BYTES: usize = 256 << 20;
 const OPERATORS_CHOICE: &str = "MIMALLOC_ALLOW_THP";
 
-/// An operator who has allowed them for good, or forbidden them, is left alone.
+/// Whether data is to have them always or never. Always saves 3 to 5% of the processor's time and doubles the memory,
+/// so it is for a node that is short only of the first. See `journal/what-does-not-follow-edits.md`.
+pub fn operators_choice() -> Option<bool> {
+    std::env::var_os(OPERATORS_CHOICE)
+        .map(|_| mimalloc::option_is_enabled(mimalloc::sys::mi_option_allow_thp))
+}
+
 pub fn set_for_data(is_wanted: bool) -> io::Result<()> {
-    if std::env::var_os(OPERATORS_CHOICE).is_some() {
-        return Ok(());
-    }
     system::allow(is_wanted)?;
     // Giving back less would split a huge page. Zero is the allocator's default.
     let least_kib = if is_wanted { HUGE_PAGE_BYTES >> 10 } else { 0 };
@@ -31,7 +34,7 @@ pub fn set_for_data(is_wanted: bool) -> io::Result<()> {
 
 /// The pages are still the file's, which processes share. The program must be linked as `tessellate`'s `build.rs` says.
 pub fn use_for_code() -> io::Result<()> {
-    if std::env::var_os(OPERATORS_CHOICE).is_some_and(|choice| choice == "0") {
+    if operators_choice() == Some(false) {
         return Ok(());
     }
     let (maps, here) = (std::fs::read_to_string("/proc/self/maps")?, (use_for_code as *const ()).addr());

@@ -40,7 +40,7 @@ fn follow(gauge: &WriteGauge) -> ! {
         std::thread::sleep(GAUGE_EVERY);
         let load = gauge.load();
         // Waiting for a flood would leave both tails to be copied into them.
-        if has_huge_pages != (load >= WriteLoad::Surge) {
+        if has_huge_pages != huge_pages::operators_choice().unwrap_or(load >= WriteLoad::Surge) {
             has_huge_pages = !has_huge_pages;
             huge_pages::set_for_data(has_huge_pages)
                 .unwrap_or_else(|error| tracing::debug!(%error, "no huge pages"));
