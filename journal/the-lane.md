@@ -3,6 +3,8 @@
 **An edit takes 11% less processor time, and main threads spend 39% of their time in turns in place of 57%. About half of that is bought with 5 ms more until an edit is seen, and 11 until it is saved.**
 It comes from the sockets, the turns and huge pages. The lane as planned was not built, and the required 230 µs an edit is missed.
 
+[A later round](what-does-not-follow-edits.md) traced the memory, and moved `BUSY_UNTIL`.
+
 ## The problem
 
 Main threads were 75 to 85% busy at the peak, and an edit cost 320 to 337 µs against the 230 that are required. [The first round](#the-first-round) and [cheaper edits](cheaper-edits.md) had each gained about 5%.
@@ -81,7 +83,7 @@ So one turn is a real trade, and only a node that is short of time makes it. The
 
 rustls keeps two expanded keys behind pointers, and allocates for each record. Now it only shakes hands and derives keys, through its interface for kernel TLS. A connection keeps the raw keys, and **expands one for each read or write**. That is less work than fetching it, and saves 2 KiB.
 An [earlier record layer](what-an-edit-costs.md#steps-that-stayed) kept expanded keys, gained nothing, and broke on a key update before the upgrade. This one takes over right after the handshake's last record, so all data has one path.
-Its tests run against rustls's client with both ciphers, and forge records with padding, key updates in pieces and each broken rule. It has no fuzz target yet.
+Its tests run against rustls's client with both ciphers, and forge records with padding, key updates in pieces and each broken rule. Its fuzz targets [came later](what-does-not-follow-edits.md#fuzzing-the-port-for-devices).
 
 ### Huge pages
 

@@ -1,6 +1,6 @@
 # What a node spends whatever its edits
 
-**A node's memory had grown because idle threads kept the allocator's pages, and is now a sixth less. Saving was slow because a node that had once been busy stayed so.**
+**A node's memory had grown because idle threads kept the allocator's pages, and is now 13% less in a trial. Saving was slow because a node that had once been busy stayed so.**
 We found no large part of the processor's time left to cut, so 230 µs an edit, 3,000 bytes and a quarter less memory than 0.7.0's are all missed.
 
 ## The problem
@@ -16,13 +16,13 @@ The rest is free room in pages that the set-up filled, when a node has 1,100 MiB
 
 | Cause | MiB before | After | Change |
 |---|---|---|---|
-| Nearly empty pages for blocks of 12 to 48 KiB. A thread keeps one for each size, and a node had up to 101 threads, where 0.7.0 had no threads that fetch. | About 100 | About 35 | Those threads end when they are spare, and threads for jobs collect when they are idle too. |
+| Nearly empty pages for blocks of 12 to 48 KiB. A thread keeps one for each size, and a node had up to 101 threads, where 0.7.0 had no threads that fetch. | About 100 | About 40 | Those threads end when they are spare, and threads for jobs collect when they are idle too. |
 | The spans that flushes wrote during the set-up | 25 | 1.4 | They are forgotten after two to four flushes. |
 | Pages of topics, of which an eighth were left | 55 | 32 | When half have gone, the rest get new boxes. |
 | Queues that a burst had grown | 12 | 2 | The sweep shrinks them. |
 
-In one run the old node had 561 MiB, and a new one with about as many devices 486. The five had 2,537 with the old one and the sampler among them, where the run before had 3,333 with two samplers of 35 each.
-That trial had its own rule for ending the threads that fetch. The rule that stayed was found at the same time, on a large store.
+In one run the old node had 561 MiB, and a new one at another relay 486. The table's figures are of one relay's node in two runs.
+That trial had its own rule for ending the threads that fetch. The rule that stayed came from the work on a large store, and ends each after 2 s if it can be spared.
 
 What is left is 200 MiB in use, the tail and the program, and about 170 of free room. The largest holders are sessions and connections with 35 to 55, the sets of subscribed topics with 20 to 32, the table's cache with 30, QUIC's spare streams with 16 and the parity code's tables with 8.
 
@@ -47,7 +47,7 @@ They take a fifth less. A node of this day is at 42% with both turns, so one har
 | Phase of one run | Turns an edit | Saved, ms: median, p99 | Seen |
 |---|---|---|---|
 | Down to 30%, with some nodes busy since the set-up | 0.130 | 30, 75 | 7.5, 47 |
-| The same, once huge pages had let them leave | 0.160 | 25, 67 | 6.1, 45 |
+| The same, after the switch to huge pages, when they seem to have left | 0.160 | 25, 67 | 6.1, 45 |
 | Down to 45% | 0.159 | 25, 65 | 6.4, 48 |
 | Never leaving | 0.146 | 27, 102 | 7.7, 49 |
 | Down to 45% again | 0.155 | 26, 151 | 6.7, 133 |
@@ -60,17 +60,17 @@ One node, by `perf` with call trees, in two phases of one run. It got about 100 
 
 | With all that it calls | At a fifth of the edits, % of 0.5 cores | At the whole, % of 0.78 |
 |---|---|---|
-| Writes to devices, with their TLS | 14 | 29 |
+| Writes to devices, with their TLS | 13 | 30 |
 | Reads from devices, up to the owner | 6 | 7 |
 | Handshakes | 13 | 6 |
 | Greetings | 5 | 3 |
 | The log's thread, and waking it | 12 | 7 |
-| Signatures of batches, receipts and witnesses | 9 | 3 |
-| Trunks, with short names | 13 | 11 |
+| Signatures of batches, receipts and witnesses | 10 | 3 |
+| Trunks, with short names | 12 | 10 |
 | Sleeping and polling on the main thread | 3 | 2 |
-| All else: the core, flushes and epochs | 25 | 32 |
+| All else: the core, flushes and epochs | 26 | 32 |
 
-**A further edit costs 137 µs, and the five nodes 2.1 cores before the first.** That part is batches, syncs and packets, which leave as often as time allows, and connections.
+**A further edit costs 137 µs, and the five nodes 2.2 cores before the first.** That part is batches, syncs and packets, which leave as often as time allows, and connections.
 
 **A connection costs about 0.75 ms before it subscribes,** 0.55 for the handshakes and 0.2 for the greeting. With a relay down, both together were 22% of the other nodes.
 
@@ -83,7 +83,7 @@ So the way to spend less on connections is to make fewer.
 
 ## Wrong guesses
 
-- **That the growth was for each connection or board.** What is in use had hardly grown.
+- **That the growth was for each connection or board.** Sessions, connections and their subscriptions hold only about 80 MiB. We did not sample 0.7.0.
 - **That the set-up's huge pages stay.** They account for 15 to 40 MiB, by nodes that never had any.
 - **That sweeps over all sessions and topics make long turns.** They are under 0.1% of a node.
 
@@ -91,9 +91,10 @@ So the way to spend less on connections is to make fewer.
 
 - **The processor.** At the whole load the kernel's sockets take a third of a node. In the rest no step that could be left out has over 1.5%: loading topics and rights again has 2.3 together, the allocator 4.3 among hundreds of callers, and the tail's page faults 0.8. With huge pages and the guided build an edit should cost about 230 µs, but that was not run.
 - **Memory.** A quarter less than 0.7.0 needs about 100 MiB less a node. The free room cannot be given back without moving what lies in it, or a lower peak during the set-up.
-- **Bytes.** Nothing was tried. Of 1,490 to devices, records are 590, cursors 310 and proofs with receipts 310.
+- **Bytes.** Nothing was tried. Without the large teams an edit takes 2,640. Of the 1,490 to devices, records are 590, cursors 310 and proofs with receipts 310.
 
 ## Fuzzing the port for devices
 
 The targets `handshakes` and `tls-records` are new. The second shakes hands, and then sends scripted records, sealed by code that shares nothing with the node's.
 The node must take only data that was sent, give the same outcome for any size of reads, and answer with what rustls can read.
+Neither found anything. They ran on 400,000 and 80,000 blind mutations, and for 150 s each under libFuzzer, with 420,000 and 37,000 inputs. Only the node's own files were instrumented there, and not rustls.
