@@ -146,6 +146,8 @@ fn step_aside_until(seed: u64, settling_s: u32, relieve: fn(&mut World)) -> Resu
     world.starve(relay(4), 0.004);
     type_for(&mut world, &[ann, cat], bob, group, 8);
     let batches = batches_to(&mut world, 4);
+    // A run that fails to step aside ends before any comes. The others check that below.
+    world.allow_idle_tamper();
     let questions = meter(&mut world, |packet| {
         let is_question = matches!(packet.message, Message::Peer(PeerMessage::Repair(AskChanges(_))));
         usize::from(is_question && packet.from.relay() == Some(relay(4)))
