@@ -442,7 +442,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - **Partly open:** [Once the relays' lines were full, they stayed full](full-lines-stay-full.md)
 - [A starved node was never level while boards were in use](starved-node-never-level.md)
 - [The rule on detours kept starved nodes from stepping back](detour-keeps-a-starved-node-in.md)
-- **Open:** [Origins go by the wait that a starved peer reported seconds ago](origins-trust-a-stale-wait.md)
+- [Origins go by the wait that a starved peer reported seconds ago](origins-trust-a-stale-wait.md)
 - [A wiped node and an empty heir filled each other in](wiped-node-fills-heir.md)
 - [Full relays that had rebooted blocked every revocation](full-relays-never-end-a-repair.md)
 - [Edits stayed unseen for a whole cut to one relay](edits-unseen-through-a-cut.md)

@@ -1,6 +1,6 @@
 # Origins go by the wait that a starved peer reported seconds ago
 
-**Open.** **Found by** the simulator, with groups founded in two epochs. The test passed at 5bc2af78 and failed at 5dfc6075. We have not bisected that.
+**Found by** the simulator, with groups founded in two epochs. The test passed at 5bc2af78 and failed at 5dfc6075. We have not bisected that.
 
 **How it shows.** Three of five relays are starved, and one editor types 200 times a second. Its origin should send under 40 batches a second in the median of 20 seconds, and under 50 on average. It sends 54 and 51.
 
@@ -16,6 +16,7 @@ So a peer that is too starved to answer keeps its last, short wait. With a group
 
 We had guessed that nodes which step back no longer count as behind. They do count: while all three have stepped back and report long waits, the origin sends 11 to 17 batches a second.
 
-**Not tried.** `Peers::shared_wait` could count how late a peer's answer is. That would also slow batches beside peers that are paused or cut off, so it needs measuring under faults.
+**Fix.** A peer that has answered no heartbeat for 450 ms counts as waiting 64 ms. It may be only paused, so that spaces batches by just 32 ms, and only while three peers are like that.
 
-**Test.** `origins_send_as_few_batches_for_a_group_that_was_founded_in_two_epochs` is expected to fail. Its twin for one epoch has the same seed, workload and limits, and passes.
+**Test.** `origins_send_as_few_batches_for_a_group_that_was_founded_in_two_epochs` now passes, but does not prove the fix: it had begun to pass with [other changes](../herds.md) just before.
+With and without the fix, it passes with five of six other seed offsets. With the sixth it fails an earlier check, that two starved peers slow nobody.
