@@ -32,3 +32,8 @@ pub fn history(store: &dyn Store, group: GroupId, from: u64) {
     rows::STANDING.get(store, group, &()).map(|newest| rows::CERTIFICATES.get(store, group, &newest.epoch));
     rows::epochs(store, group, from..u64::MAX, Welcomes::With);
 }
+
+/// What a device gets that has missed the epochs from this one on.
+pub fn page_for_device(store: &dyn Store, group: GroupId, from: u64) {
+    rows::epochs(store, group, from.max(rows::horizon(store, group).first)..u64::MAX, Welcomes::Without);
+}

@@ -73,6 +73,21 @@ fn a_returning_reader_holds_up_no_main_thread() {
 }
 
 #[test]
+fn a_member_that_has_missed_epochs_holds_up_no_main_thread() {
+    let mut world = World::new(16);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    (0..4).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    world.set(ann, group, "missed", "1");
+    world.run_for(Duration::from_secs(2));
+    world.kill(ann);
+    go_cold(&mut world, ms(5));
+    world.start(bob);
+    await_key(&mut world, bob, group, "missed");
+    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+}
+
+#[test]
 fn the_first_edit_of_an_idle_board_holds_up_no_main_thread() {
     for number in [0, 1] {
         let mut world = World::new(2);

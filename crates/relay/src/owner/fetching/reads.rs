@@ -5,7 +5,7 @@ use std::cell::RefCell;
 
 use tessellate_storage::{LogSpan, Read, Store, Values};
 use tessellate_wire::device::Request;
-use tessellate_wire::epoch::{EpochPeerMessage, Findings, Report, Subject};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest, Findings, Report, Subject};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::peer::{DirectoryMessage, PeerMessage};
@@ -54,6 +54,9 @@ impl<S: Store> Shared<S> {
                 Request::AskWitnesses { is_routine, .. } => guess.witness(topic, *is_routine),
                 Request::AskNews { .. } => guess.news(topic),
                 Request::Lookup { .. } => guess.directory(topic),
+                &Request::Epoch { group, request: EpochRequest::Fetch { from, .. } } => {
+                    guess.missed_epochs(group, from)
+                }
                 Request::Epoch { group, .. } => guess.epochs(*group),
                 Request::AskFenced { board, after, .. } if self.store.is_cold(Values::Large) => {
                     guess.topic(topic);
@@ -301,6 +304,14 @@ impl<S: Store> Guess<'_, S> {
             self.rows_from(Seats, &group.0, &group.0, MAX_SEATS);
             // There are none unless a relay is away.
             self.rows_from(Pledges, &[], &[], MAX_ROWS);
+        }
+    }
+
+    /// A busy group's members share the pages that they ask for, so those are fetched for each only if all else is cold too.
+    fn missed_epochs(&mut self, group: GroupId, from: u64) {
+        self.epochs(group);
+        if self.is_cold() || self.shared.store.is_cold(Values::Large) && !self.shared.epochs.is_busy(group) {
+            self.reads.push(Read::rehearsed(move |store| rehearsals::page_for_device(store, group, from)));
         }
     }
 
