@@ -1,15 +1,12 @@
 //! Many teams share one node, so whatever it does for each of them, or to each, comes all at once.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, Topic};
 
 use crate::move_to;
 
@@ -97,35 +94,6 @@ fn an_overloaded_cell_does_not_hold_back_a_batch_that_is_large_already() {
     }
     assert!(batches.get() <= 30, "{batches:?} batches in 3 s");
     world.stop_tampering();
-    world.settle();
-}
-
-#[test]
-fn a_crowd_that_fails_over_is_seated_before_it_hears_its_witnesses() {
-    let mut setup = Setup::new(3);
-    setup.limits.read_bytes_per_turn = 500;
-    let mut world = World::with(setup);
-    let pairs = pairs(&mut world, 15, 0);
-    let told = Rc::new(RefCell::new((BTreeSet::new(), BTreeSet::new())));
-    let (seen, crowd) = (told.clone(), 2 * pairs.len());
-    world.watch(move |packet| {
-        let (seated, witnessed) = &mut *seen.borrow_mut();
-        match &packet.message {
-            Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), .. }) => _ = seated.insert(packet.to),
-            Message::Peer(PeerMessage::AskWitness { asker, topic: Topic::Board(_), .. })
-                if seated.len() < crowd && packet.from.relay() == Some(relay(1)) =>
-            {
-                witnessed.insert(asker.session);
-            }
-            _ => {}
-        }
-    });
-    world.starve(relay(1), 0.005);
-    world.kill(relay(0));
-    world.run_until("all are seated", |_| told.borrow().0.len() == crowd);
-    let witnessed = told.borrow().1.len();
-    assert!(witnessed <= crowd / 3, "the last of {crowd} waited for the witnesses of {witnessed}");
-    world.end_faults();
     world.settle();
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::device::{Interest, Opening, Request, ToDevice};
+use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::dormant::Dormant;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_NEWS_GROUPS;
@@ -174,20 +174,9 @@ impl<S: Store> Owner<S> {
             self.waiting.remove(session);
         }
         let Some(mut queue) = self.waiting.queues.remove(&session) else { return };
-        let (is_in_crowd, mut gives_way) =
-            (line == VIEWERS && !self.waiting.lines[VIEWERS].is_empty(), false);
-        while let Some((mut request, bytes)) = queue.requests.pop_front() {
-            // All of a crowd see edits again before any of them hears its witnesses, which cost most.
-            if is_in_crowd
-                && queue.urgent > 0
-                && let Some(question) = take_followers_question(&mut request)
-            {
-                queue.requests.insert(queue.urgent - 1, (question, 0));
-                (queue.urgent, gives_way) = (queue.urgent + 1, true);
-            }
-            let has_turn = self.shared.cx.scheduler.has_credit(LINES[line])
-                && (line != VIEWERS || queue.urgent > 0)
-                && !(gives_way && matches!(request, Request::AskWitnesses { .. }));
+        while let Some((request, bytes)) = queue.requests.pop_front() {
+            let has_turn =
+                self.shared.cx.scheduler.has_credit(LINES[line]) && (line != VIEWERS || queue.urgent > 0);
             if price_of(&request) > 0 && !has_turn {
                 let next = if queue.urgent > 0 { VIEWERS } else { KNOWN };
                 self.waiting.lines[next].push_back((self.shared.cx.now(), session));
@@ -246,18 +235,6 @@ fn is_for_viewer(request: &Request) -> bool {
     )
 }
 
-/// Leaves only the seat and the page in the subscription of a device that has been following the board.
-fn take_followers_question(request: &mut Request) -> Option<Request> {
-    let Request::Subscribe { topic, opening: Some(opening), .. } = request else { return None };
-    let Opening { nonce, relays, is_routine, was_live, .. } = &mut **opening;
-    (*was_live && !relays.is_empty()).then(|| Request::AskWitnesses {
-        topic: *topic,
-        nonce: *nonce,
-        relays: std::mem::take(relays),
-        is_routine: *is_routine,
-    })
-}
-
 fn supersedes(request: &Request, earlier: &Request) -> bool {
     match (request, earlier) {
         (Request::Subscribe { opening: Some(_), .. }, Request::Subscribe { .. }) => true,
@@ -281,8 +258,9 @@ fn needs_briefing(request: &Request) -> bool {
 /// With what it makes the peers do. Requests that have no price start little, or have a queue of their own further on.
 fn price_of(request: &Request) -> usize {
     match request {
-        Request::Subscribe { opening: Some(opening), .. } if !opening.relays.is_empty() => ROUND_BYTES,
-        Request::AskWitnesses { .. } | Request::Lookup { .. } => ROUND_BYTES,
+        Request::Subscribe { opening: Some(_), .. }
+        | Request::AskWitnesses { .. }
+        | Request::Lookup { .. } => ROUND_BYTES,
         Request::Subscribe { topic, .. } if topic.group().is_some() => MESSAGE_BYTES + LOOKUP_BYTES,
         Request::Resubscribe { topics } => MESSAGE_BYTES + topics.len().min(Dormant::AT_ONCE) * LOOKUP_BYTES,
         Request::AskNews { groups, .. } => MESSAGE_BYTES + groups.len().min(MAX_NEWS_GROUPS) * LOOKUP_BYTES,
