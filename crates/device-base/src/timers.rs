@@ -47,8 +47,10 @@ pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 /// An add or a link has waited in vain for a space's snapshots to be confirmed: it only presents the rest.
 pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
-/// The first sharer of an epoch has made no snapshot that will do: the others ask their relays for the turn.
+/// The last sharer of an epoch has made no snapshot that will do: the others ask their relays for the turn.
 pub const SHARERS_TURN: Duration = Duration::from_secs(2);
+/// The next of them does. Snapshots that race call for further ones.
+pub const SHARERS_APART: Duration = Duration::from_millis(500);
 /// An add has not committed, and so has no place among the sharers: its device asks all the same.
 pub const SHARERS_RANKED_WITHIN: Duration = Duration::from_secs(10);
 /// It asks again.

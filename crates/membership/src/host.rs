@@ -73,7 +73,7 @@ pub trait Host {
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
     /// An add may go ahead under an embargo. `has_rivals` says that other admins' may too.
     fn foresee_embargo(&mut self, group: GroupId, has_rivals: bool);
-    /// This wish's add has done so, after `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
+    /// This wish's add has done so, before `rank` others in its epoch. [`super::Membership::end_lifting`] follows.
     fn owe_lift(&mut self, group: GroupId, wish: u64, user: super::Unlifted, rank: u32);
     /// The users whose embargoes the device is lifting.
     fn awaiting_lifts(&self, group: GroupId) -> super::OwedLifts;

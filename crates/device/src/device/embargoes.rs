@@ -18,13 +18,15 @@ use crate::membership::{Host, OwedLifts, Unlifted};
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
 use crate::rows::{Rows, Table};
-use crate::timers::{LIFT_AGAIN_AFTER, SHARERS_RANKED_WITHIN, SHARERS_TURN};
+use crate::timers::{LIFT_AGAIN_AFTER, SHARERS_APART, SHARERS_RANKED_WITHIN, SHARERS_TURN};
 use crate::{Document, Store};
 
 /// Prepared boards that nobody waits for share a lift.
 const BOARDS_PER_LIFT: usize = 32;
 /// A liar could otherwise have the device open, and store, any number of made-up boards.
 const MAX_UNKNOWN_BOARDS: usize = 64;
+/// Further ones ask for their turn together.
+const SPREAD_SHARERS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Embargoes {
@@ -94,13 +96,17 @@ impl<S: Store> Context<S> {
         self.embargoes.by_group.entry(group).or_default().turn.get_or_insert(turn);
     }
 
-    /// `rank` counts the embargoes that the same epoch has imposed before this one.
+    /// `rank` counts the embargoes that the same epoch has imposed after this one. The last sharer goes first: it has
+    /// read the most, so it needs a snapshot if any of them does.
     pub(crate) fn owe_lift(&mut self, group: GroupId, wish: u64, user: Unlifted, rank: u32) {
         self.owe(group, wish, Owed { user, named_before: wish }, rank);
     }
 
     fn owe(&mut self, group: GroupId, wish: u64, owed: Owed, rank: u32) {
-        let (now, wait) = (self.now(), SHARERS_TURN * rank.min(1));
+        let (now, wait) = (
+            self.now(),
+            SHARERS_TURN * rank.min(1) + SHARERS_APART * rank.saturating_sub(1).min(SPREAD_SHARERS),
+        );
         self.rows.put(Table::Unlifted.of(&(group, wish)), &owed);
         let lifting = self.embargoes.by_group.entry(group).or_default();
         lifting.turn.get_or_insert(Turn::asked_for_in(wait, now)).hasten(now + wait);

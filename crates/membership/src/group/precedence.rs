@@ -4,7 +4,7 @@
 //! undo. So an intent may name the epoch of its signing, and the roster takes over from there.
 
 use bytes::Bytes;
-use tessellate_group::{Action, Intent, Outcome, Reason, Role, Roster, Subject, Transition};
+use tessellate_group::{Action, Effect, Intent, Outcome, Reason, Role, Roster, Subject, Transition};
 use tessellate_wire::{DeviceId, Map, UserId};
 
 use super::guest::Way;
@@ -25,19 +25,20 @@ impl Group {
         let ids: Map<_, _> = self.wishes.iter().map(|(id, wish)| (wish.request(), *id)).collect();
         // The last own wish that changed each subject. Anyone else's change counts as later than all.
         let mut changed_by: Map<Subject, u64> = Map::default();
-        let mut embargoes = 0;
+        let imposes = |effect: &Effect| effect.has_embargo && effect.changed.contains(&Subject::AnyAdmission);
+        let mut later_embargoes = epoch.effects.iter().filter(|effect| imposes(effect)).count() as u32;
         for (effect, (_, outcome)) in epoch.effects.iter().zip(&epoch.outcomes) {
             let own = ids.get(&effect.request).copied().filter(|_| effect.author == device);
             for subject in &effect.changed {
                 let by = changed_by.entry(*subject).or_default();
                 *by = own.unwrap_or(u64::MAX).max(*by);
             }
+            later_embargoes -= u32::from(imposes(effect));
             if let Some(wish) = own.and_then(|id| self.wishes.get_mut(&id)) {
-                wish.rank = embargoes;
+                wish.rank = later_embargoes;
                 wish.was_forestalled = !effect.changed.contains(&Subject::AnyAdmission)
                     && wish.is_add_of_newcomer(self.replica.as_deref());
             }
-            embargoes += u32::from(effect.has_embargo && effect.changed.contains(&Subject::AnyAdmission));
             let Some(id) = own.filter(|_| *outcome != Outcome::Refused(Reason::BadKeyUpdate)) else {
                 continue;
             };

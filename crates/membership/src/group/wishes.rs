@@ -90,7 +90,7 @@ pub(crate) struct Wish {
     /// Of a rotation: an epoch that is known to have begun after the app asked, since it decided a later intent.
     #[serde(skip)]
     pub(super) asked_before: Option<u64>,
-    /// Of an add: how many embargoes its epoch has imposed before its own.
+    /// Of an add: how many embargoes its epoch has imposed after its own.
     #[serde(skip)]
     pub(super) rank: u32,
     /// Of an add: someone else has added the user since it was signed, perhaps under an embargo.

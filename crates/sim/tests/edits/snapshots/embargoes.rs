@@ -171,6 +171,46 @@ fn admins_that_add_at_once_share_a_few_snapshots() {
     assert!(guests.into_iter().all(|guest| !has_read_secret(&mut world, guest, group)));
 }
 
+/// Twenty adds, removals and rotations are asked for in one second, while members overwrite a value ten times a second.
+fn slowest_add_of_a_burst(seed: u64) -> Duration {
+    let mut world = world(seed);
+    let ([ann], group) = team(&mut world);
+    let [admins, removers, rotators, leaving, guests] = [(); 5].map(|()| world.add_users::<20>());
+    for (role, devices) in [(Role::Admin, [admins, removers]), (Role::Editor, [rotators, leaving])] {
+        let users = devices.concat().iter().map(|it| world.user(*it)).collect();
+        world.commit(ann, group, Change::Add { users, role });
+    }
+    let members = [admins, removers, rotators, leaving].concat();
+    members.iter().chain(&guests).for_each(|device| world.open(*device, group));
+    world.run_for(ms(5_000));
+    let (mut waiting, mut slowest) = (Vec::new(), Duration::ZERO);
+    for step in 0..400_usize {
+        if step.is_multiple_of(2) {
+            world.set(members[step * 7 % 60], group, "k", &(step as i64 - 40).to_string());
+        }
+        if let Some(nth) = step.checked_sub(40).filter(|nth| *nth < 20) {
+            let change = ask_to_add(&mut world, admins[nth], group, guests[nth], Role::Editor);
+            waiting.push((admins[nth], change, world.now()));
+            world.change(removers[nth], group, Change::Remove { user: world.user(leaving[nth]) });
+            world.change(rotators[nth], group, Change::Rotate);
+        }
+        world.run_for(ms(50));
+        slowest = waiting.iter().map(|(.., asked)| world.now() - *asked).fold(slowest, Duration::max);
+        waiting.retain(|(admin, change, _)| world.outcome(*admin, *change).map(Result::unwrap).is_none());
+        if step >= 60 && waiting.is_empty() {
+            break;
+        }
+    }
+    slowest
+}
+
+/// The first sharer of an epoch may have no need of a snapshot. The others would wait for it in vain, and then race.
+#[test]
+fn the_last_sharer_of_each_epoch_makes_the_snapshot_that_all_need() {
+    let slowest = [2, 3].map(slowest_add_of_a_burst);
+    assert!(slowest.iter().all(|took| *took < ms(5_000)), "the slowest adds took {slowest:?}");
+}
+
 /// How many snapshots forty admins begin who add at once, while the requests that `is_held` names are lost for 15 s.
 fn snapshots_for_a_slow_burst(is_held: fn(&Request) -> bool) -> usize {
     let mut world = world(3);
