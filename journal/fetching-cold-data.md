@@ -79,10 +79,10 @@ Where the work needs nothing but the store, as in erasing handed-over shards and
 
 ## What is left
 
-- **Some work still reads on the main thread:** a session's end, the sweep that fences a group's further boards, uploads to a bucket, an epoch that arrives with no intent before it, recalls, and directories of over 64 KiB. So does the index of pledges, if a removal comes before it is complete.
-- **A deletion still makes six reads there, and an erasure three or four.** Of the latter, two seem to be scans that end one key later than the rehearsal's, and one is the queue's entry for the date 0.
+- **Some work still reads on the main thread:** a session's end, a group's founding, uploads to a bucket, an epoch that arrives with no intent before it, recalls, and directories of over 64 KiB. So does the index of pledges, if a removal comes before it is complete.
+- Deletions, erasures and the sweep of fences [have since been fetched](half-an-hour-on-a-large-store.md#deletions-erasures-and-fences).
 - **A stranger can have the threads read a large row again and again.** The limit on heavy reads counts only the main thread's.
 - **Rows together, and merged chunks.** Both would now save only the disk's time, and [sieves](sieves.md) spare it the filters. We have built neither.
-- **The half-hour run has not passed.** One void run of the build before these changes had a twentieth of the load and stores of 1.9 GiB, on a very busy machine. The node that was held to 340 MiB was killed for its memory after ten minutes. Another's own memory rose from 240 to 450 MiB, while its index stayed within ten runs. We have not traced that, nor timed turns.
+- **The half-hour run had not passed,** and [a later entry](half-an-hour-on-a-large-store.md) has why. One void run of the build before these changes had a twentieth of the load and stores of 1.9 GiB, on a very busy machine. The node that was held to 340 MiB was killed for its memory after ten minutes. Another's own memory rose from 240 to 450 MiB, while its index stayed within ten runs. We have not traced that, nor timed turns.
 
 In that run a start after a kill voted within 0.2 s and had caught up after 8 s, and one after a reboot took 1.6 s and 4 s. Half a store, 933 MiB, moved to a new node in 125 s at an even pace. An empty node was refilled with 1,900 MiB in 102 s, and took 670 MiB of memory for that.
