@@ -379,8 +379,8 @@ mod tests {
                 json!({ "node": { "relay": relay, "number": 0 }, "is_up": true, "can_vote": true,
                     "is_repaired": true, "is_level": true, "lacks_blobs": true })
             };
-            let core = json!({ "can_vote": true, "is_level": true, "peers": [peer(1), peer(2)],
-                "bucket": { "is_failing": is_failing } });
+            let core = json!({ "can_vote": true, "is_level": true, "has_records_in_reach": true,
+                "peers": [peer(1), peer(2)], "bucket": { "is_failing": is_failing } });
             let names = ["oslo-0", "lagos-0"];
             let report = json!({ "name": "tokyo-0", "id": { "relay": 0, "number": 0 }, "core": core,
                 "peer_names": names, "unready_peers": names, "pid": 1, "shards": "0..4096", "boot": "current",
