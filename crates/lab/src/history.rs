@@ -437,9 +437,10 @@ fn open_span(spans: &mut Vec<Span>, now: Micros) {
     }
 }
 
+/// A worker that runs late may begin a span after its end was due. That span is empty.
 fn close_span(spans: &mut [Span], now: Micros) {
     if let Some(span) = spans.last_mut() {
-        span.end = span.end.min(now);
+        span.end = span.end.min(now).max(span.start);
     }
 }
 
@@ -450,6 +451,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_span_that_began_after_its_end_was_due_is_empty() {
+        let mut spans = Vec::new();
+        open_span(&mut spans, 9);
+        close_span(&mut spans, 8);
+        assert_eq!((spans[0].start, spans[0].end), (9, 9));
+    }
 
     proptest! {
         #[test]
