@@ -510,7 +510,7 @@ impl Link {
                 self.slowest_pong.note(now - old.connection.silent_since().unwrap_or(now), now);
                 self.gateways.note_failure(node);
             } else if old.is_stuck(now) || old.is_wrong(now) {
-                self.relays.strike(node.relay, old.is_wrong(now), now);
+                self.relays.strike(node.relay, old.is_wrong(now), self.settling.is_loaded(now), now);
             }
             if was_overdue && !self.is_network_new || now < old.busy_until {
                 self.gateways.shunned.note_busy(node, now, rng);

@@ -9,7 +9,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{RelayId, RelaySet, Rng, Time};
 
 use super::spreading::Neighbours;
-use super::timers::{FIRST_PAUSE, FIRST_REVIEW, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
+use super::timers::{FIRST_PAUSE, FIRST_REVIEW, IF_LATE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
 use crate::agenda::{doubled, jittered, up_to};
 
 /// The round trip to each relay, as far as it is known.
@@ -238,7 +238,8 @@ impl Relays {
     }
 
     /// The relay has been left for a fault.
-    pub fn strike(&mut self, relay: RelayId, was_wrong: bool, now: Time) {
+    pub fn strike(&mut self, relay: RelayId, was_wrong: bool, is_loaded: bool, now: Time) {
+        let if_stuck = if is_loaded { IF_LATE } else { IF_STUCK };
         // If the next relay is stuck too, the last was not to blame.
         if let Some(earlier) = self.left_as_stuck.filter(|earlier| *earlier != relay && !was_wrong) {
             if !self.strikes(earlier).are_recent(now) || self.cleared.len() + 1 >= RELAYS {
@@ -251,14 +252,14 @@ impl Relays {
                     std::mem::take(&mut self.cleared).iter().filter(|it| ![relay, earlier].contains(it));
                 // Each gets back its strike, and a second one.
                 for struck in between.flat_map(|it| [it, it]).chain([earlier]) {
-                    self.known[struck.index()].strikes.add(IF_STUCK, now);
+                    self.known[struck.index()].strikes.add(if_stuck, now);
                 }
             } else {
                 self.known[earlier.index()].strikes = Strikes::default();
                 self.cleared.insert(earlier);
             }
         }
-        self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { IF_STUCK }, now);
+        self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { if_stuck }, now);
         self.left_as_stuck = (!was_wrong).then_some(relay);
     }
 
@@ -340,7 +341,7 @@ mod tests {
                 tried.insert(own);
                 now = now + Duration::from_millis(stay_ms);
                 let next = own.others().min_by_key(|it| (relays.strikes(*it).is_avoided(now), it.index()));
-                relays.strike(std::mem::replace(&mut own, next.unwrap()), false, now);
+                relays.strike(std::mem::replace(&mut own, next.unwrap()), false, false, now);
             }
             assert_eq!(tried.len(), RELAYS, "it goes in a circle with stays of {stay_ms} ms");
         }

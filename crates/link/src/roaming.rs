@@ -79,19 +79,21 @@ impl Link {
     pub(super) fn guess_place(&mut self, now: Time) {
         if self.roaming.further_since.is_none()
             || self.roaming.guess.is_some()
+            || self.is_away()
             || self.settling.is_loaded(now)
         {
             return;
         }
         let Some((own, word)) = self.in_use().zip(self.word()) else { return };
-        let was = self.relays.latency(own.node.relay).unwrap_or_default();
         let near = own.least_round_trip;
+        let rise = near.saturating_sub(self.relays.latency(own.node.relay).unwrap_or_default());
         let far = |relay: &RelayId| self.way_to(*relay);
-        let may_be_nearer = |relay: &RelayId| far(relay).saturating_sub(near) + CLEAR_GAIN < near;
+        let may_be_nearer =
+            |relay: &RelayId| far(relay) <= 2 * rise && far(relay).saturating_sub(near) + CLEAR_GAIN < near;
         let untried = own.node.relay.others().filter(|relay| !self.roaming.guessed.contains(*relay));
         let guess = untried
             .filter(|relay| word.reachable.contains(*relay) && may_be_nearer(relay))
-            .min_by_key(|relay| far(relay).abs_diff(near.saturating_sub(was)));
+            .min_by_key(|relay| far(relay).abs_diff(rise));
         guess.into_iter().for_each(|guess| _ = self.roaming.guessed.insert(guess));
         self.roaming.guess = guess;
     }

@@ -37,6 +37,9 @@ pub(super) struct Settling {
     granted: u8,
     /// The last sign of load.
     loaded_at: Option<Time>,
+    /// When a relay that is neither in use nor the nearest was last named as busy. The trouble is then not just that of
+    /// the nodes which the device has tried.
+    third_busy_at: Option<Time>,
     /// When it last left a relay for trouble.
     fled_at: Option<Time>,
     /// When it last left one under load for a silence that no other relay has confirmed.
@@ -53,7 +56,12 @@ impl Settling {
 
     pub fn dial_at(&self, errand: Errand, now: Time) -> Time {
         let burst = DIAL_EVERY * (errand as u32 - 1);
-        now + if self.granted > 0 { Duration::ZERO } else { self.budget.wait(now, burst) }
+        let at = now + if self.granted > 0 { Duration::ZERO } else { self.budget.wait(now, burst) };
+        match errand {
+            // What the load has used up keeps nobody away once it has passed.
+            Errand::Home => at.min(self.loaded_at.map_or(now, |at| now.max(at + WORD_HOLDS_FOR))),
+            _ => at,
+        }
     }
 
     pub fn pay_for_dial(&mut self, now: Time) {
@@ -97,15 +105,14 @@ impl Settling {
 impl Link {
     /// Call it when the session's node has answered a ping.
     pub(super) fn look_for_load(&mut self, now: Time) {
-        if self.in_use().is_some_and(|own| own.queue() > LONG_QUEUE) || self.is_third_relay_busy() {
+        let is_third = |relay| ![self.relay(), self.relays.nearest()].contains(&Some(relay));
+        let is_third_busy = self.word().is_some_and(|word| word.busy.iter().any(is_third));
+        if is_third_busy {
+            self.settling.third_busy_at = Some(now);
+        }
+        if is_third_busy || self.in_use().is_some_and(|own| own.queue() > LONG_QUEUE) {
             self.settling.note_load(now);
         }
-    }
-
-    /// One that is neither in use nor the nearest, so the trouble is not just that of the nodes which the device has tried.
-    fn is_third_relay_busy(&self) -> bool {
-        let is_third = |relay| ![self.relay(), self.relays.nearest()].contains(&Some(relay));
-        self.word().is_some_and(|word| word.busy.iter().any(is_third))
     }
 
     /// Drops the complaints that another relay would earn as well. A relay may feign load, so each session is borne once.
@@ -114,11 +121,14 @@ impl Link {
             return;
         }
         let is_avoided = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
-        let (is_refuge, is_third_busy) = (self.is_at_refuge(now), self.is_third_relay_busy());
+        let is_refuge = self.is_at_refuge(now);
+        let is_third_busy = self.settling.third_busy_at.is_some_and(|at| now - at < WORD_HOLDS_FOR);
         let Some(session) = &mut self.session else { return };
         // A sync or a change needs most of the cell, so it is as late at any relay if that is short of time.
-        let is_cell_late =
-            is_third_busy && (session.is_crowded(now) || session.connection.queue() > LONG_QUEUE);
+        let is_cell_late = is_third_busy
+            && (session.is_crowded(now)
+                || session.connection.says_it_is_busy()
+                || session.connection.queue() > LONG_QUEUE);
         let is_futile = match session.is_stuck(now) {
             true => is_refuge || is_cell_late || self.settling.has_borne(now),
             false => is_refuge && (is_avoided || now < session.busy_until),

@@ -75,6 +75,8 @@ pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 
 /// A relay that was stuck is usually only busy for a moment.
 pub const IF_STUCK: Penalty = Penalty { first: Duration::from_secs(3), ..IF_WRONG };
+/// Under load it usually is the second time too.
+pub const IF_LATE: Penalty = Penalty { second: Duration::from_secs(10), ..IF_STUCK };
 /// A board's live records have been arriving in parts for this long: witnesses are asked how many more there are.
 pub const SLOW_RUN_AFTER: Duration = Duration::from_secs(1);
 pub const IF_WRONG: Penalty = Penalty {
