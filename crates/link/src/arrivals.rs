@@ -39,6 +39,9 @@ impl Link {
         connection.send(&hello(), &mut self.outputs);
         connection.ping(now);
         connection.stage = Stage::Greeted;
+        if connection.is_charged {
+            self.settling.pay_for_handshake(now);
+        }
         self.spend_token(now);
     }
 

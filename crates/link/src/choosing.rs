@@ -143,10 +143,10 @@ impl Link {
                         // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
                     }
-                    if self.has_majority() && (self.settling.is_loaded(now) || !self.is_in_trouble(now)) {
-                        self.settling.pay_for_dial(now);
-                    }
-                    let candidate = self.open(node, self.reason_to_dial(node, now), now);
+                    let is_optional =
+                        self.has_majority() && (self.settling.is_loaded(now) || !self.is_in_trouble(now));
+                    let mut candidate = self.open(node, self.reason_to_dial(node, now), now);
+                    candidate.is_charged = is_optional && self.settling.pay_for_dial(now);
                     self.candidates.push(candidate);
                 }
                 None => {
@@ -336,7 +336,7 @@ impl Link {
         let free_at = |relay| self.relays.free_at(relay, longest_pause).max(open_at(relay)).max(start);
         let to_gateway = self.gateways.move_at().filter(|_| condition == Condition::Ready).zip(self.relay());
         let to_gateway =
-            to_gateway.map(|(at, own)| (at.max(start).max(self.settling.dial_at(Errand::Home, now)), own));
+            to_gateway.map(|(at, own)| (at.max(start).max(self.settling.dial_at(Errand::Needed, now)), own));
         let Some(at) = wanted().map(free_at).min() else { return to_gateway };
         let expected = |relay| match (condition, self.relays.hearsay(relay)) {
             (Condition::Ready, _) => self.at_best(relay, Condition::Ready, now),
@@ -361,7 +361,10 @@ impl Link {
         match condition {
             _ if self.relays.visited(now).or(self.relays.preferred) == Some(relay) => now,
             Condition::Ready if self.relays.nearest() == Some(relay) => {
-                self.settling.dial_at(Errand::Home, now)
+                self.settling.dial_at(Errand::Needed, now)
+            }
+            Condition::Ready if self.standby.is_none() && self.standby_relay(now) == Some(relay) => {
+                self.settling.dial_at(Errand::Needed, now)
             }
             Condition::Ready => self.settling.dial_at(Errand::Spare, now),
             _ if self.settling.is_loaded(now) && is_only_late() => self.settling.dial_at(Errand::Escape, now),

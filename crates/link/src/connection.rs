@@ -30,6 +30,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
+    /// Whether the budget for dials pays for its handshake.
+    pub is_charged: bool,
     /// Until it has been counted.
     pub reason: Option<DialReason>,
     /// The node's.
@@ -62,6 +64,7 @@ impl Connection {
             id,
             node,
             stage: Stage::Dialled,
+            is_charged: false,
             reason: Some(reason),
             release: None,
             word: None,

@@ -490,8 +490,7 @@ impl Link {
         };
         // Pings were a third of what late nodes read.
         let is_loaded = self.settling.is_loaded(now) && self.has_majority();
-        let is_sparing = is_loaded && (self.is_watched(now) || self.settling.is_bearing(now));
-        let gap = if is_sparing { PING_IN_USE } else { PING_AFTER };
+        let gap = if is_loaded && self.is_watched(now) { PING_IN_USE } else { PING_AFTER };
         let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(gap));
         // Nobody tells a device when a relay stops being busy, or goes on being so.
         let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());

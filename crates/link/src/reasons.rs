@@ -44,7 +44,9 @@ pub enum DialReason {
     Standby,
     /// The session has gone to another cell.
     StandbyFollows,
-    /// Another relay is nearer, or has more room.
+    /// Its relay has asked for that, or no longer does for this board.
+    StandbySpreads,
+    /// Another relay is nearer.
     BetterStandby,
     SecondOpinion,
 }
@@ -71,7 +73,8 @@ impl Link {
                 DialReason::Move(self.reason_to_move(to, now))
             }
             None => DialReason::Standby,
-            Some(standby) if standby.node.relay == to.relay => DialReason::StandbyFollows,
+            Some(standby) if self.is_out_of_cell(standby) => DialReason::StandbyFollows,
+            Some(_) if self.is_standby_misplaced(now) => DialReason::StandbySpreads,
             Some(_) => DialReason::BetterStandby,
         }
     }

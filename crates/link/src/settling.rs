@@ -14,18 +14,18 @@ use super::timers::{DIAL_EVERY, FIRST_BEARING, FLIGHT_LASTS, LONG_QUEUE, WORD_HO
 use super::{Link, MoveReason};
 use crate::agenda::doubled;
 
-/// Where no relay shows load, dials are this many times cheaper.
-const CALM_DISCOUNT: u32 = 6;
+/// Of that, a dial costs so much even if it is turned away before TLS, or nothing shows load.
+const LEAST_COST: Duration = Duration::from_secs(5);
 /// For a session and a standby.
 const GRANTED_DIALS: u8 = 2;
 
 /// What a dial is for, and how many in a row the budget allows for that. So some are left for what matters more.
 #[derive(Clone, Copy)]
 pub(super) enum Errand {
-    /// A standby, or a relay that may be nearer.
+    /// A better standby, or a relay that may be nearer.
     Spare = 3,
-    /// The nearest relay, or the board's gateway.
-    Home = 5,
+    /// The nearest relay, the board's gateway, or a standby where there is none.
+    Needed = 5,
     /// A way out of a session that is late.
     Escape = 7,
 }
@@ -42,6 +42,8 @@ pub(super) struct Settling {
     third_busy_at: Option<Time>,
     /// When it last left a relay for trouble.
     fled_at: Option<Time>,
+    /// Whether that was soon after the time before.
+    has_fled_again: bool,
     /// When it last left one under load for a silence that no other relay has confirmed.
     pub false_alarm_at: Option<Time>,
     bears_until: Time,
@@ -59,17 +61,25 @@ impl Settling {
         let at = now + if self.granted > 0 { Duration::ZERO } else { self.budget.wait(now, burst) };
         match errand {
             // What the load has used up keeps nobody away once it has passed.
-            Errand::Home => at.min(self.loaded_at.map_or(now, |at| now.max(at + WORD_HOLDS_FOR))),
+            Errand::Needed => at.min(self.loaded_at.map_or(now, |at| now.max(at + WORD_HOLDS_FOR))),
             _ => at,
         }
     }
 
-    pub fn pay_for_dial(&mut self, now: Time) {
-        if self.granted > 0 {
-            self.granted -= 1;
-        } else if self.dial_at(Errand::Escape, now) <= now {
-            let cost = DIAL_EVERY / if self.is_loaded(now) { 1 } else { CALM_DISCOUNT };
-            self.budget.spend_time(now, cost.as_nanos() as u64);
+    /// Returns whether the handshake is yet to be paid for.
+    pub fn pay_for_dial(&mut self, now: Time) -> bool {
+        let is_granted = self.granted > 0;
+        self.granted = self.granted.saturating_sub(1);
+        let is_due = !is_granted && self.dial_at(Errand::Escape, now) <= now;
+        if is_due {
+            self.budget.spend_time(now, LEAST_COST.as_nanos() as u64);
+        }
+        is_due
+    }
+
+    pub fn pay_for_handshake(&mut self, now: Time) {
+        if self.is_loaded(now) {
+            self.budget.spend_time(now, (DIAL_EVERY - LEAST_COST).as_nanos() as u64);
         }
     }
 
@@ -129,16 +139,20 @@ impl Link {
             && (session.is_crowded(now)
                 || session.connection.says_it_is_busy()
                 || session.connection.queue() > LONG_QUEUE);
+        // A first refuge may be the only node that is slow, as it has just taken in a crowd.
+        let bears_slowness = is_third_busy || self.settling.has_fled_again;
         let is_futile = match session.is_stuck(now) {
             true => is_refuge || is_cell_late || self.settling.has_borne(now),
-            false => is_refuge && (is_avoided || now < session.busy_until),
+            false => is_refuge && bears_slowness && (is_avoided || now < session.busy_until),
         };
         if is_futile && self.settling.bears_until <= now && !std::mem::replace(&mut session.was_borne, true) {
             self.settling.bear(now);
         }
         if self.settling.is_bearing(now) {
             session.stuck_until = session.stuck_until.min(now);
-            session.busy_until = session.busy_until.min(now);
+            if bears_slowness {
+                session.busy_until = session.busy_until.min(now);
+            }
         }
     }
 
@@ -150,7 +164,8 @@ impl Link {
             self.settling.false_alarm_at = Some(now);
         }
         if matches!(self.move_reason, Closed | Warned | Overdue | Stuck | SentAway | Busy | Avoided) {
-            self.settling.fled_at = Some(now);
+            let earlier = self.settling.fled_at.replace(now);
+            self.settling.has_fled_again = earlier.is_some_and(|at| now - at < FLIGHT_LASTS);
         }
     }
 

@@ -30,7 +30,7 @@ impl Link {
             || self.is_standby_misplaced(now)
     }
 
-    fn is_out_of_cell(&self, standby: &Connection) -> bool {
+    pub(super) fn is_out_of_cell(&self, standby: &Connection) -> bool {
         self.gateways.beside(standby.node.relay).is_some_and(|right| right != standby.node)
     }
 
@@ -116,7 +116,7 @@ impl Link {
                 .as_ref()
                 .is_some_and(|it| standing(*best).is_clear_gain_over(&standing(it.node.relay)))
         };
-        let better = self.next_best(now).filter(is_gain);
+        let better = self.next_best(now).filter(|best| is_gain(best) && !self.settling.is_loaded(now));
         if std::mem::replace(&mut self.better_standby, better) != better && better.is_some() {
             self.standby_at = None;
         }
