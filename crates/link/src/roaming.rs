@@ -29,8 +29,11 @@ impl Link {
         self.roaming.guess.take_if(|guess| *guess == relay && is_sure);
         let is_own = self.relay() == Some(relay);
         let to_beat = self.roaming.further_since.and(self.in_use()).map(|own| own.least_round_trip);
+        let own_was = self.roaming.further_since.and(self.relay()).and_then(|own| self.relays.latency(own));
+        let has_taken_its_place = !self.is_away() && own_was.is_some_and(|was| least <= was + CLEAR_GAIN / 3);
         match self.relays.latency(relay).or(to_beat).filter(|_| self.roaming.is_possible) {
-            Some(was) if least + CLEAR_GAIN < was => self.start_afresh(),
+            // Or another relay is as near as the own one was, whatever the relays' own distances have suggested.
+            Some(was) if least + CLEAR_GAIN < was || !is_own && has_taken_its_place => self.start_afresh(),
             Some(was) if was + CLEAR_GAIN < least => {
                 let since = (is_own && is_sure).then(|| *self.roaming.further_since.get_or_insert(now));
                 if since.is_some_and(|since| now - since >= FURTHER_FOR_GOOD) {

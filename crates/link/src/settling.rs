@@ -131,7 +131,8 @@ impl Link {
             return;
         }
         let is_avoided = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
-        let is_refuge = self.is_at_refuge(now);
+        let has_fled = self.settling.fled_at.is_some_and(|at| now - at < FLIGHT_LASTS);
+        let is_refuge = has_fled && self.is_away();
         let is_third_busy = self.settling.third_busy_at.is_some_and(|at| now - at < WORD_HOLDS_FOR);
         let Some(session) = &mut self.session else { return };
         // A sync or a change needs most of the cell, so it is as late at any relay if that is short of time.
@@ -140,9 +141,9 @@ impl Link {
                 || session.connection.says_it_is_busy()
                 || session.connection.queue() > LONG_QUEUE);
         // A first refuge may be the only node that is slow, as it has just taken in a crowd.
-        let bears_slowness = is_third_busy || self.settling.has_fled_again;
+        let bears_slowness = is_third_busy || is_refuge && self.settling.has_fled_again;
         let is_futile = match session.is_stuck(now) {
-            true => is_refuge || is_cell_late || self.settling.has_borne(now),
+            true => has_fled || is_cell_late || self.settling.has_borne(now),
             false => is_refuge && bears_slowness && (is_avoided || now < session.busy_until),
         };
         if is_futile && self.settling.bears_until <= now && !std::mem::replace(&mut session.was_borne, true) {
@@ -175,9 +176,5 @@ impl Link {
             && self.settling.is_loaded(now)
             && self.has_majority()
             && !self.is_network_new
-    }
-
-    fn is_at_refuge(&self, now: Time) -> bool {
-        self.is_away() && self.settling.fled_at.is_some_and(|at| now - at < FLIGHT_LASTS)
     }
 }
