@@ -237,7 +237,7 @@ impl Link {
         // Others miss the last relay too, so its silence was a failure and no sign of load.
         if let Some((lost, _)) = self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)) {
             self.gateways.shunned.forget_busy(lost);
-            (self.slowest_pong, self.settling.false_alarm_at) = (Slowest::default(), None);
+            self.slowest_pong = Slowest::default();
         }
     }
 }

@@ -9,9 +9,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 use super::connection::{Connection, Stage};
 use super::session::Session;
 use super::settling::Errand;
-use super::timers::{
-    CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SILENCE_BORNE, SLACK, STEP_WITHIN,
-};
+use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
 use super::{Link, TOKENS};
 use crate::agenda::jittered;
 use crate::{ConnectionId, DialReason, Output};
@@ -413,7 +411,7 @@ impl Link {
         let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
         let wait = match session.is_suspected {
             true => session.connection.round_trip * 2 + SLACK / 4,
-            false => self.round_trip(now) * 3 / 2 + SLACK + SILENCE_BORNE * self.expects_silence(now).into(),
+            false => self.round_trip(now) * 3 / 2 + SLACK,
         };
         Some(session.connection.silent_since()? + wait + admission)
     }

@@ -2,7 +2,7 @@
 //!
 //! Every dial and every move is work for a node, and may make that one late in turn. So dials that no failure forces
 //! have a budget, and a device that has found another relay late too bears lateness for a while. Both are strict only
-//! under load, and neither outlasts a closed socket, a standby's warning or the loss of a majority.
+//! under load, and neither outlasts a closed socket, a silence or the loss of a majority.
 
 use std::time::Duration;
 
@@ -44,8 +44,6 @@ pub(super) struct Settling {
     fled_at: Option<Time>,
     /// Whether that was soon after the time before.
     has_fled_again: bool,
-    /// When it last left one under load for a silence that no other relay has confirmed.
-    pub false_alarm_at: Option<Time>,
     bears_until: Time,
     times_borne: u32,
 }
@@ -161,20 +159,9 @@ impl Link {
     pub(super) fn note_move(&mut self, to: NodeId, now: Time) {
         use MoveReason::{Avoided, Busy, Closed, Overdue, SentAway, Stuck, Warned};
         self.move_reason = self.reason_to_move(to, now);
-        if self.move_reason == Overdue && self.settling.is_loaded(now) {
-            self.settling.false_alarm_at = Some(now);
-        }
         if matches!(self.move_reason, Closed | Warned | Overdue | Stuck | SentAway | Busy | Avoided) {
             let earlier = self.settling.fled_at.replace(now);
             self.settling.has_fled_again = earlier.is_some_and(|at| now - at < FLIGHT_LASTS);
         }
-    }
-
-    /// Whether silence, unless a standby warns of it, is more likely load than a failure.
-    pub(super) fn expects_silence(&self, now: Time) -> bool {
-        self.settling.false_alarm_at.is_some_and(|at| now - at < FLIGHT_LASTS)
-            && self.settling.is_loaded(now)
-            && self.has_majority()
-            && !self.is_network_new
     }
 }

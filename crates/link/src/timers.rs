@@ -66,8 +66,6 @@ pub const LONG_QUEUE: Duration = Duration::from_millis(150);
 pub const FLIGHT_LASTS: Duration = Duration::from_secs(60);
 /// After a move did not help, or would not: lateness may move the device again. It doubles each time.
 pub const FIRST_BEARING: Duration = Duration::from_secs(20);
-/// After a silence under load has moved the device needlessly, one of which no standby warns may last this much longer.
-pub const SILENCE_BORNE: Duration = Duration::from_secs(1);
 /// The relay in use has seemed further for this long: the device takes that for distance.
 pub const FURTHER_FOR_GOOD: Duration = Duration::from_secs(300);
 /// The bucket gains one handshake or resend.
