@@ -179,8 +179,10 @@ impl Group {
 
     pub fn awaits_seat(&self) -> bool {
         let seeking = self.seeking.as_deref();
+        // An invitation that a member reads stays noted, and nothing seeks a deleted group.
+        let is_invited = self.summary.invited_unix_s.is_some() && self.info().status != Status::Deleted;
         seeking.is_some_and(Seeking::is_admitted)
-            || self.summary.invited_unix_s.is_some() && !seeking.is_some_and(Seeking::is_turned_away)
+            || is_invited && !seeking.is_some_and(Seeking::is_turned_away)
     }
 
     /// Whether relays hold the device's request for a seat, and it has no secret that could let it in.

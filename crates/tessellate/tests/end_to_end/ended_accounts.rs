@@ -35,3 +35,14 @@ fn a_deleted_account_is_out_of_its_groups_and_its_key_starts_no_device() {
     let recover = ["recover", "--federation", &relays.federation(), &eve.recovery_key];
     Home::empty(relays.path("laptop")).refused(&recover, "deleted");
 }
+
+#[test]
+fn a_user_who_is_alone_in_a_group_of_its_own_making_can_end() {
+    let relays = Relays::start();
+    let (eve, input) = (relays.user("eve"), relays.path("key"));
+    eve.group_with(&[]);
+    std::fs::write(&input, &eve.recovery_key).unwrap();
+    Outcome::of(eve.command(&["account", "delete"]).stdin(File::open(&input).unwrap())).expect(0);
+    let recover = ["recover", "--federation", &relays.federation(), &eve.recovery_key];
+    Home::empty(relays.path("laptop")).refused(&recover, "deleted");
+}
