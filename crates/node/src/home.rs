@@ -64,8 +64,8 @@ impl Home {
         ensure!(
             charter.federation.features.contains(Features::SAFEGUARDS),
             "this release needs the feature `safeguards`, which is off in {}. The node's data is as it was. Run release {}, \
-             have all five operators turn it on (`tessellate operator propose-features`), and upgrade then. If they \
-             have done so, give this node the newest federation file",
+             have all five operators turn it on (`tessellate operator propose-features safeguards`), and upgrade then. \
+             If they have done so, give this node the newest federation file",
             given_path.display(),
             Release::OLDEST_PEER
         );
