@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Home, Relays};
+use crate::harness::{Home, Relays, eventually};
 
 #[test]
 fn a_guest_gets_one_board_and_colleagues_keep_it_until_they_leave_the_space() {
@@ -63,6 +63,27 @@ fn someone_who_joins_the_space_by_a_link_gets_its_detached_boards() {
     let ([ann, bob], [_, own]) = with_newcomer_by_link(&relays);
     ann.ok(&["sync"]);
     assert!(ann.status(&own)["members"].to_string().contains(&bob.user), "it is not in the new group");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the guest is out again")]
+fn a_leaver_whose_device_returns_late_stays_a_guest_of_a_detached_board() {
+    let relays = Relays::start();
+    let [ann, bob] = ["ann", "bob"].map(|name| relays.user(name));
+    let space = ann.group_with(&[&bob]);
+    let board = ann.ok(&["board", "create", &space, "--title", "Plan"]);
+    let own = ann.ok(&["board", "detach", &board, "--inherit", "editor"]);
+    bob.ok(&["sync"]);
+    bob.unconfirmed(&["group", "leave", &space]);
+    let is_in = || {
+        ann.ok(&["sync"]);
+        ann.status(&own)["members"].to_string().contains(&bob.user)
+    };
+    eventually(|| !is_in());
+    ann.ok(&["group", "add", &own, &bob.user, "--role", "viewer"]);
+    bob.ok(&["sync"]);
+    assert!(is_in(), "the guest is out again");
 }
 
 #[test]
