@@ -151,7 +151,12 @@ impl Membership {
         let parts = boards.chunks(MAX_BOARDS_PER_PURGE).chain(boards.is_empty().then_some(boards));
         let goals = parts.map(|part| Goal::Act(Action::Purge(part.into())));
         let change = self.pursue(host, group, Asked::PurgeBoards { count: boards.len() }, goals)?;
-        self.groups.touch(group).into_iter().for_each(|group| group.bind_to_trash(host, change, trashed));
+        if let Some(group) = self.groups.touch(group) {
+            // A repeated call must not erase a board that the waiting one would spare.
+            let bound = BTreeSet::from_iter(group.bound_to_trash().chain(trashed.iter().copied()));
+            let trashed = Vec::from_iter(boards.iter().copied().filter(|key| bound.contains(key)));
+            group.bind_to_trash(host, change, &trashed);
+        }
         Ok(change)
     }
 

@@ -144,6 +144,11 @@ impl Group {
         self.is_summary_stored = false;
     }
 
+    /// The boards whose return from the trash would stop a purge that is waiting.
+    pub fn bound_to_trash(&self) -> impl Iterator<Item = BoardKey> {
+        self.wishes.values().flat_map(|wish| &wish.trashed).copied()
+    }
+
     /// The purge is refused if one of these has left the trash by the time that it can be signed.
     pub fn bind_to_trash(&mut self, host: &mut dyn Host, purge: ChangeId, trashed: &[BoardKey]) {
         let group = self.id();

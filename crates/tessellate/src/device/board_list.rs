@@ -1,7 +1,7 @@
 //! Making, naming, listing and ending a group's boards.
 
 use serde_json::json;
-use tessellate_sdk::{BoardId, BoardKey, Error, Group, GroupId, Role};
+use tessellate_sdk::{Asked, BoardId, BoardKey, Code, Error, Group, GroupId, Role};
 
 use super::session::{Session, drain, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
@@ -38,7 +38,21 @@ pub async fn edit<E: Into<anyhow::Error>>(
 
 pub async fn purge(session: &Session, ids: &[BoardId]) -> anyhow::Result<()> {
     anyhow::ensure!(ids.iter().all(|id| id.group == ids[0].group), "the boards must be of one group");
+    let waiting = Vec::from_iter(session.client.changes()?.into_iter().filter(|it| {
+        it.group == Some(ids[0].group)
+            && it.outcome.is_none()
+            && matches!(it.asked, Asked::PurgeBoards { .. })
+    }));
     let group = session.prepare_list(ids[0].group).await?;
+    // This may be the same command again, which must not erase a board that has been brought back since.
+    for change in session.client.changes()? {
+        if let Some(Err(why)) = change.outcome
+            && why.code() == Code::Superseded
+            && waiting.iter().any(|it| it.id == change.id)
+        {
+            return Err(Error::Refused(why.0).into());
+        }
+    }
     session.confirm(group.purge_boards(&Vec::from_iter(ids.iter().map(|id| id.key)))?).await?;
     // Their titles go too.
     session.confirm(drain(&group)).await

@@ -46,3 +46,29 @@ fn a_board_comes_back_from_the_trash_and_not_from_a_purge() {
     bob.ok(&["board", "import", &copy, file.to_str().unwrap()]);
     assert_eq!(alice.board(&copy), json!({ "a": "1", "b": "2" }));
 }
+
+#[test]
+fn a_purge_that_is_repeated_after_a_timeout_spares_a_board_that_was_brought_back() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let board = alice.ok(&["board", "create", &group, "--title", "Plan"]);
+    alice.set(&board, "a", "1");
+    for is_repeated_without_majority in [false, true] {
+        bob.ok(&["board", "trash", &board]);
+        alice.ok(&["board", "list", &group]);
+        relays.kill(2..5);
+        alice.unconfirmed(&["board", "purge", &board]);
+        bob.ok(&["board", "untrash", &board]);
+        if is_repeated_without_majority {
+            alice.unconfirmed(&["board", "purge", &board]);
+        }
+        relays.restart(2..5);
+        relays.wait_until_ready();
+        alice.refused(&["board", "purge", &board], "brought back");
+        alice.ok(&["sync"]);
+        assert_eq!(bob.board(&board), json!({ "a": "1" }));
+    }
+    alice.ok(&["board", "purge", &board]);
+    bob.refused(&["board", "show", &board], "purged");
+}
