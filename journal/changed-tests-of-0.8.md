@@ -146,3 +146,21 @@ A model tester who wrote none of it read the diff of the tests that existed befo
 | `wire_format.txt` | Only `Pulse` differs, and has 0.7's shape again. | Right |
 | The relay's rig, and the batches that scripts forge | They name the new fields. | As strict. **No script forges a batch that excuses a peer,** which is now a liar's way to have a batch stored without its signature being checked. |
 | `settle`, and the store's comparison with memory | They also check endings, moves, rehearsals and filters. | Stricter |
+
+## From 7ba519e4 to 649efae6
+
+A model tester who wrote none of it read the diff of the tests and checks that existed before. The verdicts come from reading.
+
+| Old test or check | New | Verdict |
+|---|---|---|
+| The lab's 120 s for all of a team's joins | 120 s from one join to the next | **Weaker,** after a failure. One stuck join still fails the run, but joins that are only slow have no limit. They belong to the set-up, which no figure covers. |
+| The simulator's check that a remover sends nothing under the old key | A witness that a tamperer drops is no answer. | Looser, and right, since the device never got it. The limits are the same, a delayed or replaced witness still counts, and the seed is now a test. |
+| The audit's excuse for an overtaken `set` | It covers one `sync`, and the team then discards the edit. | Stricter, and a forgery shows that a second failure is caught. The discard would also erase any other refused edit of that device, which the old excuse hid as well. |
+| `status_works_against_nodes_of_earlier_and_later_releases` | The earlier node is of 0.7, and one of 0.6 must be refused. | It follows the narrower promise. |
+| `status_shows_the_releases_…` | Its device has `safeguards`. | As strict |
+| `a_busy_node_turns_only_at_beats_…` | Other loads, for the new threshold | As strict. They lie 5 points from each threshold, and lay 10 before. |
+| `an_erasure_holds_up_no_main_thread`, an expected failure | It passes. | Stricter. It drops only the read of its own look, and first asserts that there was no other. |
+| Seven other expected failures: a deletion and fencing on cold stores, an ended user's device, three of detached boards, and a starved group's batches | They pass with the same assertions. | Stricter |
+| `wire_format.txt` | Two old samples were drawn afresh. | `Create` is still pinned towards relays and peers. The diff cannot show that the bytes of `Enforced` are unchanged. |
+| Scripts that form a federation with no features | Unchanged | They now run relays of 0.8 in a state in which no node starts, so they test only the devices' side. |
+| The acceptor's tests, two planted bugs, and calls whose signatures changed | Moved or adapted | As strict |

@@ -773,6 +773,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 - **Partly open:** [Detached boards lagged behind their space's members](followers-lag-their-space.md)
 - [A deleted account's devices still write](ended-account-still-writes.md)
+- [A user who was alone in a group could not delete its account](lone-founder-cannot-end.md)
+- [A repeated purge erased a board that had been brought back](repeated-purge-erases-a-returned-board.md)
 - **Open for first Welcomes:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
