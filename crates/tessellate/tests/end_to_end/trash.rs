@@ -59,7 +59,8 @@ fn a_purge_that_is_repeated_after_a_timeout_spares_a_board_that_was_brought_back
         alice.ok(&["board", "list", &group]);
         relays.kill(2..5);
         alice.unconfirmed(&["board", "purge", &board]);
-        bob.ok(&["board", "untrash", &board]);
+        // It spends half of that time waiting for a majority.
+        bob.ok(&["board", "untrash", &board, "--timeout", "20"]);
         if is_repeated_without_majority {
             alice.unconfirmed(&["board", "purge", &board]);
         }
