@@ -107,13 +107,17 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.standing(group) == Standing::Writer && role == Some(Role::Admin)
     }
 
+    /// A founder may ask before relays have agreed on its group, and the request then waits for that.
+    pub(super) fn may_ask_as_admin(&self, group: GroupId) -> bool {
+        self.core.standing(group) == Standing::Creator || self.is_admin_of(group)
+    }
+
     fn advance_sharing(&mut self, id: BoardId) {
         self.erase_purged_titles_now(id);
         let (topic, now) = (Topic::Board(id), self.core.context.now());
         // The group will refuse the change, or the board is one that measures load and has no content.
-        let is_needless = self.core.standing(id.group) != Standing::Creator && !self.is_admin_of(id.group)
-            || self.outbox.light.contains(&id)
-            || self.is_purged(id);
+        let is_needless =
+            !self.may_ask_as_admin(id.group) || self.outbox.light.contains(&id) || self.is_purged(id);
         let context = &mut self.core.context;
         // The change could not leave either. The next session's subscription leads back here.
         if context.link.relay().is_none() && !is_needless {

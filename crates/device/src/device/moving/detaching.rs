@@ -19,7 +19,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// it has ended. For a board that has moved, it brings over whatever the old one has got since.
     pub fn detach_board(&mut self, id: BoardId, inherit: Option<Role>) -> Result<(), Error> {
         self.check_writable(id)?;
-        if !self.is_admin_of(id.group) {
+        if !self.may_ask_as_admin(id.group) {
             return Err(Error::NotAdmin);
         } else if !is_listable(id.key) {
             return Err(invalid("only a listed board other than the group's first can be detached"));

@@ -45,7 +45,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The change is refused if one that is in the trash now has been brought back before the request can leave.
     pub fn purge_boards(&mut self, group: GroupId, keys: &[BoardKey]) -> Result<ChangeId, Error> {
         self.check_writable(group.index())?;
-        if !self.is_admin_of(group) {
+        if !self.may_ask_as_admin(group) {
             return Err(Error::NotAdmin);
         } else if !keys.iter().copied().all(can_be_purged) {
             return Err(invalid("a group's first board cannot be purged; delete the group instead".into()));

@@ -254,6 +254,23 @@ fn a_device_that_has_cleared_a_deleted_group_knows_its_purges_once_the_owner_bri
 }
 
 #[test]
+fn a_founder_purges_and_detaches_before_relays_have_agreed_on_its_space() {
+    let (mut world, [ann, _], ..) = with_boards(Setup::new(17));
+    world.isolate(ann);
+    let (group, _) = world.create_group(ann);
+    let [plain, trashed, detached] = ["a", "b", "c"].map(|title| create(&mut world, ann, group, title));
+    set_trashed(&mut world, ann, trashed, true);
+    let change = world.purge(ann, &[plain, trashed]).unwrap();
+    world.detach(ann, detached, None).unwrap();
+    world.run_for(ms(5_000));
+    world.heal();
+    world.await_outcome(ann, change).unwrap();
+    assert!(world.device(ann).is_purged(plain) && world.device(ann).is_purged(trashed));
+    world.run_until("it has moved", |world| world.device(ann).detached_to(detached).unwrap().is_some());
+    world.settle();
+}
+
+#[test]
 fn a_purge_waits_for_a_majority_across_a_restart() {
     let (mut world, [ann, _], _, [board, _]) = with_boards(Setup::new(6));
     (2..5).for_each(|seat| world.isolate(relay(seat)));
