@@ -274,6 +274,42 @@ fn an_add_ends_although_no_relay_gives_its_admin_the_turn() {
 }
 
 #[test]
+fn the_turn_passes_on_when_its_holder_dies_or_freezes() {
+    for is_frozen in [false, true] {
+        let mut world = world(5);
+        let (([ann], group), guests) = (team(&mut world), world.add_users::<6>());
+        let admins = [(); 6].map(|()| add_member(&mut world, ann, group, 0, Role::Admin));
+        let boards = space(&mut world, ann, group, 32);
+        world.kill(ann);
+        let holder = Rc::new(Cell::new(None));
+        let first = holder.clone();
+        world.watch(move |packet| {
+            if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Renew, .. }) = packet.message {
+                first.set(first.get().or(Some(packet.to)));
+            }
+        });
+        let ask = |(admin, guest)| (admin, ask_to_add(&mut world, admin, group, guest, Role::Editor));
+        let mut changes = Vec::from_iter(admins.into_iter().zip(guests).map(ask));
+        world.run_until("one has the turn", |_| holder.get().is_some());
+        let (lost, began) = (holder.get().unwrap(), world.now());
+        if is_frozen {
+            world.pause(lost)
+        } else {
+            world.kill(lost)
+        }
+        changes.retain(|(admin, _)| lost != (*admin).into());
+        changes.into_iter().for_each(|(admin, change)| _ = world.await_outcome(admin, change).unwrap());
+        // After 30 s they would go on without a turn.
+        assert!(world.now() - began < ms(20_000), "the adds took {:?}", world.now() - began);
+        for guest in guests {
+            world.open(guest, boards[0]);
+            await_key(&mut world, guest, boards[0], "note");
+            assert!(!world.has_ever_stored(guest, SECRET));
+        }
+    }
+}
+
+#[test]
 fn no_relay_serves_a_user_whose_sharer_has_vanished_even_after_a_refill() {
     let mut setup = Setup::new(4);
     setup.limits.keep_epochs_s = 0;
