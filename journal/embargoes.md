@@ -136,7 +136,7 @@ A takeover no longer waits 3 s for the vanished sharer either, and relays ask an
 
 ## What is still open
 
-- When twenty admins add at once after deletions, half of the adds end within 1.6 s, and the slowest took 3.3 to 10.3 s in four valid runs. With the wait for a confirmation it took 6.4 to 9.5 s. The cause was not traced.
+- When twenty admins add at once after deletions, half of the adds end within 1.6 s, and the slowest took 3.3 to 10.3 s in four valid runs. With the wait for a confirmation it took 6.4 to 9.5 s. The cause was [the order of sharers](large-teams-at-the-whole-peak.md#the-last-sharer-goes-first).
 - A relay that is cut off before the lift shows the newcomer nothing. The newcomer could carry the lift there, as it does an epoch, but no device reads lifts yet. Serving only the records from after the add needs no lift, but an update can repeat deleted text.
 - A user who is added again cannot have an edit called saved that builds on what it read before its removal. Witnesses name records that it may not read yet. Publishing its own copy instead could give deleted text to other newcomers.
 - An embargo ends once every member is under one, since the boards would otherwise be lost. A relay that lies to a promoting admin can bring that about, though it could as well serve the newcomer itself.

@@ -33,7 +33,7 @@ The bursting team's worker used 230 core-seconds in 15 s, or 110 ms for each dev
 
 | | Change |
 |---|---|
-| 1 | Nothing. See the options that lost. |
+| 1 | Nothing at first. Relays [now hand out the turns](large-teams-at-the-whole-peak.md#relays-hand-out-the-turn-to-renew). |
 | 2 | The joinings are listed once, and a device looks up one seat. |
 | 3 | For 2.5 s an owner ignores a request for a large epoch that it has sent to that subscription. Up to 16 sessions share each other large page or Welcome, which crosses to their gateway once. A group's pages cross at 16 MiB/s at most. |
 | 4 | Bulk is written under a class of the scheduler, with sessions in rotation. |

@@ -292,3 +292,36 @@ fn a_device_builds_only_a_few_commits_in_one_turn() {
         changes.iter().all(|change| world.outcome(ann, *change).is_some())
     });
 }
+
+/// A known issue. A large epoch travels as bulk, which later ones can overtake.
+#[test]
+#[should_panic(expected = "it has carried an epoch back")]
+fn a_device_carries_no_epoch_to_the_relay_that_has_sent_it() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.open(bob, group);
+    world.run_for(seconds(5));
+    let overtaken = Rc::new(RefCell::new(None));
+    let first = overtaken.clone();
+    world.watch(move |packet| {
+        if let Message::ToDevice(message @ ToDevice::Epoch { reply: EpochReply::Epochs { epochs, .. }, .. }) =
+            &packet.message
+            && packet.to == bob.into()
+            && !epochs.is_empty()
+        {
+            let message = Message::ToDevice(message.clone());
+            first.borrow_mut().get_or_insert(Packet { from: packet.from, to: packet.to, message });
+        }
+    });
+    (0..2).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    world.run_for(seconds(2));
+    let carried = Rc::new(Cell::new(0));
+    let count = carried.clone();
+    world.watch(move |packet| {
+        count.update(|it| it + usize::from(matches!(epoch_request(packet), Some(EpochRequest::Carry(_)))))
+    });
+    world.inject(overtaken.take().expect("an epoch has come"));
+    world.run_for(seconds(2));
+    assert_eq!(carried.get(), 0, "it has carried an epoch back");
+}
