@@ -17,7 +17,7 @@ The lab now counts dials by reason, calls a move to the nearest relay `Home`, an
 | No budget to speak of | A device could make one optional dial a second. |
 | Nobody went home | Each time that home was named as ready again, a new random wait was added. |
 
-I had expected most calm dials to be needless. They are not: of 865 in a calm phase, 848 were for sessions and standbys, and 16 were surveys. Each new network or board costs two.
+I had expected most calm dials to be needless. They are not: of 865 in a calm phase, only 16 were surveys. Each new network or board costs two.
 
 ## The rules
 
