@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::GroupId;
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Topic};
 
-use crate::move_to;
+use crate::{message_to, move_to, pin};
 
 type Pair = (Dev, Dev, GroupId);
 
@@ -136,4 +136,38 @@ fn a_slow_node_sends_its_devices_away_a_few_at_a_time() {
 #[test]
 fn it_sends_none_to_a_neighbour_that_is_hardly_better_off() {
     assert_eq!(sent_away_by_tick(150), [0; 20]);
+}
+
+/// A known issue. The author seals no further edit until another relay has answered that.
+#[test]
+#[should_panic(expected = "the question still waits")]
+fn an_authors_question_about_the_epoch_does_not_wait_for_all_viewers() {
+    let mut setup = Setup::new(5);
+    setup.limits.read_bytes_per_turn = 500;
+    let mut world = World::with(setup);
+    let pairs = pairs(&mut world, 15, 0);
+    let (ann, _, group) = pairs[0];
+    world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let passed_on = world.meter_or_none(move |packet| {
+        let is_about = |topic: Topic| topic == Topic::Intents(group);
+        matches!(packet.message, Message::Peer(PeerMessage::AskWitness { topic, .. }) if is_about(topic))
+            .into()
+    });
+    pairs
+        .iter()
+        .for_each(|(one, other, _)| [one, other].into_iter().for_each(|it| pin(&mut world, *it, relay(0))));
+    world.starve(relay(0), 0.005);
+    world.set(ann, group, "key", "1");
+    for _ in 0..100 {
+        for (one, other, group) in &pairs[1..] {
+            for viewer in [one, other] {
+                world.act(*viewer, |core| core.sync_board(group.first_board()));
+            }
+        }
+        world.run_for(ms(50));
+    }
+    assert!(passed_on.get() > 0, "the question still waits");
 }
