@@ -138,9 +138,8 @@ fn it_sends_none_to_a_neighbour_that_is_hardly_better_off() {
     assert_eq!(sent_away_by_tick(150), [0; 20]);
 }
 
-/// A known issue. The author seals no further edit until another relay has answered that.
+/// The author seals no further edit until another relay has answered that.
 #[test]
-#[should_panic(expected = "the question still waits")]
 fn an_authors_question_about_the_epoch_does_not_wait_for_all_viewers() {
     let mut setup = Setup::new(5);
     setup.limits.read_bytes_per_turn = 500;

@@ -226,11 +226,12 @@ pub fn is_edit(request: &Request) -> bool {
         && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
 }
 
+/// An author that asks about the epoch holds its edits back until the answer, so its viewers wait too.
 fn is_for_viewer(request: &Request) -> bool {
     matches!(
         request,
         Request::Subscribe { topic: Topic::Board(_), interest: Interest::Live, .. }
-            | Request::AskWitnesses { topic: Topic::Board(_), is_routine: false, .. }
+            | Request::AskWitnesses { topic: Topic::Board(_) | Topic::Intents(_), is_routine: false, .. }
             | Request::Fetch { topic: Topic::Board(_), .. }
     )
 }
