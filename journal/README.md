@@ -13,7 +13,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 | Why do changes not duel? | [One committer](one-committer.md), [every intent in each commit](batching-commits.md), [a forgetful acceptor](recovering-votes.md) |
 | What does a removal mean? | [Enforcing it](enforcing-a-removal.md), [a removed writer's last edits](removed-writers.md) |
 | What happens when relays fail? | [One chooser, and a standby](one-chooser.md), [a protocol that can grow](a-protocol-that-can-grow.md) |
-| Where does the time go? | [Forward first](forwarding.md), [what an edit costs](what-an-edit-costs.md), [the whole peak on 0.7](the-whole-peak-on-0.7.md) |
+| Where does the time go? | [Forward first](forwarding.md), [what an edit costs](what-an-edit-costs.md), [the last runs of 0.8](the-last-runs-of-0.8.md) |
 | How do we know? | [What the simulator taught us](simulator.md) |
 
 ## Where it began
@@ -21,6 +21,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [What limits filament, and how this design avoids it](what-limits-filament.md)
 - [Baseline](baseline.md)
 - [Every change from 0.2.0 to 0.5.0](changes-up-to-0.5.md)
+- [The changelog up to 0.7](changelog-up-to-0.7.md)
 - [Everything stored is a record in a topic](one-record-mechanism.md)
 - [A lock and one task, and calls that never wait](sdk-shape.md)
 - [Where the device runs in a browser](browser-worker.md)
@@ -147,6 +148,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Bridging stalls](bridging-stalls.md)
 - [Reactions that make less work than they save](cheap-reactions.md)
 - [Why devices were away on a calm day](coming-home.md)
+- [Why devices kept moving under load, and the rules that stop it](settling.md)
+- [Herds, and the refuges that they overload](herds.md)
+- [Large teams at the whole peak](large-teams-at-the-whole-peak.md)
 - [What a burst costs its cell](what-a-burst-costs-its-cell.md)
 - [Recalls wait in line](recalls-wait-in-line.md)
 
@@ -165,6 +169,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 
 ## Running and upgrading relays
 
+- [One release back](one-release-back.md)
 - [A protocol that can grow](a-protocol-that-can-grow.md)
 - [Records of a later release](records-of-a-later-release.md)
 - [Sets of shards](sets-of-shards.md)
@@ -208,6 +213,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [What a node keeps in memory](what-a-node-keeps-in-memory.md)
 - [Cursors as patches](patched-cursors.md)
 - [The figures of 0.6, beside 0.5](figures-of-0.6.md)
+- [The manual's figures of 0.6](the-manuals-figures-of-0.6.md)
+- [What the last model tester of 0.8 broke](last-tester-of-0.8.md)
+- [The last check of 0.8's promises](the-last-check-of-0.8.md)
+- [The last sweep of 0.8: bugs' cases, the audit and fresh seeds](the-last-sweep-of-0.8.md)
 - [A tenth of the peak on 0.6](a-tenth-of-the-peak-on-0.6.md)
 - [The whole peak on 0.6](the-whole-peak-on-0.6.md)
 - [Where the time goes: the whole peak on 0.7](the-whole-peak-on-0.7.md)
@@ -223,6 +232,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Sieves in front of the index](sieves.md)
 - [Following an epoch](following-an-epoch.md)
 - [The whole peak on 0.8](the-whole-peak-on-0.8.md)
+- [What a node spends whatever its edits](what-does-not-follow-edits.md)
+- [Half an hour on a large store](half-an-hour-on-a-large-store.md)
+- [The last runs of 0.8: the whole peak, and the limit](the-last-runs-of-0.8.md)
 
 ## The app and the package
 

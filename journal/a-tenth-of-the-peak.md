@@ -13,7 +13,7 @@ No smaller workload had shown this, since none filled a relay's network. [Dials 
 
 ## The run
 
-At fbbb5a8 each node had a machine, and so a tunnel, of its own. [Performance](../docs/performance.md#the-peak-and-sizing) has the figures. An edit cost 353 µs, against about 300 on one node a relay:
+At fbbb5a8 each node had a machine, and so a tunnel, of its own. [Performance](../docs/performance.md#the-peak) has the figures. An edit cost 353 µs, against about 300 on one node a relay:
 a message between a gateway and an owner is now a network hop, and 20 nodes pay the fixed cost of a node. Main threads were 55 to 79% busy, tunnels took 12.6 cores, and the hosts stole 2.2.
 
 ## The violations

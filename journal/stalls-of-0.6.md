@@ -11,13 +11,13 @@ They are as they stood at 230106d0, and are not kept up to date. Figures are fro
 - **An add to a space can wait 10 s,** if the adder stores many boards that it has not read since they changed. This has no test.
 - **A tab that is frozen without the browser's warning, in the middle of a write, keeps other tabs from saving until it thaws or closes.** Their edits stay `saving`. `takes over from a frozen one under load` meets that in one run of five or more, and is then expected to fail.
 - **A removal takes about 2 s if a node has just been stopped,** and single commands in that group wait for it. Connected editors stall for under half a second. `a_removal_does_not_wait_for_an_owner_that_has_just_stopped`
-- **Single editors stall for [up to 4.9 s](../docs/performance.md#one-nodes-share-of-the-peak) when a relay goes silent.** In [one run](../docs/performance.md#faults-in-a-working-day) on four nodes a relay, they stalled for 7.1 s when a route was cut one way, for 3.5 s when no other relay heard one, and for 2.7 s with two silent relays. These figures are from real processes. The stalls are not traced, and have no test.
+- **Single editors stall for [up to 4.9 s](the-manuals-figures-of-0.6.md#one-nodes-share-of-the-peak) when a relay goes silent.** In [one run](the-manuals-figures-of-0.6.md#faults-in-a-working-day) on four nodes a relay, they stalled for 7.1 s when a route was cut one way, for 3.5 s when no other relay heard one, and for 2.7 s with two silent relays. These figures are from real processes. The stalls are not traced, and have no test.
 - **A move can send a user in many groups to another relay for a while,** since each of its groups that moves restarts its session twice. What a move adds to the slowest edits is [not measured](moves-without-a-restart.md#measured). This has no test.
 - **A slow disk at an editor's relay can delay edits by over a second,** when two people answer each other's edits at once. [The simulator shows it](spreading-a-failover.md#a-slow-disk-is-still-open). This has no test.
-- **Single changes take [up to 38 s](../docs/performance.md#a-working-day) in a working day,** and up to 31 s in 0.5.0. In one run of three the slowest 1% took 12 s. After a relay fails at the peak's load the slowest takes 2.1 to 6.9 s, against 2.1 to 3.1. An add on a board with new deletions [waits for a snapshot](what-an-add-waits-for.md). These figures are from real processes. They, and single changes of 20 to 79 s on separate machines, are not traced, and have no test.
-- **The slowest of 300 changes at once takes [5.1 to 5.3 s](../docs/performance.md#other-workloads),** against 2.7 to 3.1 in 0.5.0, and 11 s if their committer goes silent. One change in a space of 200 people took 43 s. These are from real processes, are not traced, and have no test.
-- **A storm of 50,000 returning devices adds [95 ms](../docs/performance.md#other-workloads) to the slowest 1% of live edits.** In one run on real processes an editor stalled for 1.5 s, and relays warned of silent peers while all five ran. This has no test.
-- **Edits are slower than in 0.5.0 in the 10 s after a relay returns.** On real processes the slowest 1% wait [131 to 208 ms](../docs/performance.md#one-nodes-share-of-the-peak) above the links' delays, against 107 to 109 on a quiet host. This is not traced, and has no test.
+- **Single changes take [up to 38 s](figures-of-0.6.md) in a working day,** and up to 31 s in 0.5.0. In one run of three the slowest 1% took 12 s. After a relay fails at the peak's load the slowest takes 2.1 to 6.9 s, against 2.1 to 3.1. An add on a board with new deletions [waits for a snapshot](what-an-add-waits-for.md). These figures are from real processes. They, and single changes of 20 to 79 s on separate machines, are not traced, and have no test.
+- **The slowest of 300 changes at once takes [5.1 to 5.3 s](the-manuals-figures-of-0.6.md#other-workloads),** against 2.7 to 3.1 in 0.5.0, and 11 s if their committer goes silent. One change in a space of 200 people took 43 s. These are from real processes, are not traced, and have no test.
+- **A storm of 50,000 returning devices adds [95 ms](the-manuals-figures-of-0.6.md#other-workloads) to the slowest 1% of live edits.** In one run on real processes an editor stalled for 1.5 s, and relays warned of silent peers while all five ran. This has no test.
+- **Edits are slower than in 0.5.0 in the 10 s after a relay returns.** On real processes the slowest 1% wait [131 to 208 ms](the-manuals-figures-of-0.6.md#one-nodes-share-of-the-peak) above the links' delays, against 107 to 109 on a quiet host. This is not traced, and has no test.
 - **A very large overload of all five relays' networks clears slowly.** On real processes with lines of 2.5 Mbit/s, 10 s at 15 times the calm load leaves edits unsaved for up to 14 to 18 s, on a [busy machine](send-once.md). With 1.5 Mbit/s that was 62 to 91 s, and one run of four was not over after 100 s.
   If only the devices' lines are full, and not the trunks', 10 s at ten times their rate takes over 250 s in about half of the simulator's runs. `a_tenfold_overload_clears_as_quickly_for_its_size`
 - **Heavy random loss between relays can pass for a full line,** once 128 KB of edits wait for it. The link then sends too little. Editors stalled for 7 to 40 s in runs of a build that took such loss for a full line with no backlog.

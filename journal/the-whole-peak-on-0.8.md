@@ -76,7 +76,7 @@ The limit for cores at the peak is 41, from the counted socket calls, packets an
 The median main thread computed for 38% of the time, sent for 12% and waited for a processor for 15%. By the end it waited for 33%. A change took 5.7 s at p99 at the peak, against 55.
 Half of the workers were set up after 284 s, 90% after 296 and the last after 316. The killed relay's nodes caught up after 9, 32 and 73 s.
 
-One violation is a team of 2,000 in which a join timed out during set-up. The other is a reader that ended behind, on a board that a fresh device then read whole. Neither is traced.
+One violation is a team of 2,000 in which a join timed out during set-up. The other is a reader that ended behind, on a board that a fresh device then read whole. Both [were traced later](large-teams-at-the-whole-peak.md#the-two-violations).
 
 ### Why the slowest were slowest
 
@@ -96,7 +96,7 @@ One violation is a team of 2,000 in which a join timed out during set-up. The ot
 
 ## On one quiet machine
 
-`workday --time-scale 0.5` ran on 32 quiet cores, in turn with 0.7.0, with fresh seeds and plain release builds. No run was void or had a violation. [The manual](../docs/performance.md#a-working-day) repeats the figures for as long as they are current.
+`workday --time-scale 0.5` ran on 32 quiet cores, in turn with 0.7.0, with fresh seeds and plain release builds. No run was void or had a violation.
 
 | | 1bf4b821 | 2a9ade2a |
 |---|---|---|
