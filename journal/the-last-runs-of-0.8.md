@@ -1,5 +1,7 @@
 # The last runs of 0.8
 
+**The whole peak ran valid and without a violation. Its slowest 1% took 256 ms on 100 cores, and 1.5 to 5.7 s while a relay failed and returned.** The targets are 100 ms, 400 ms and 75 cores.
+
 ## The questions
 
 [The last whole run](the-whole-peak-on-0.8.md) showed devices that never settled after a relay's death, and a calm tail that a few slow nodes set. Both need machines whose hosts stall them, with every node near its limit. One machine has too few cores for that beside its devices.
@@ -50,3 +52,47 @@ The recovery was not complete. A tenth of the devices were still away a minute l
 At three times the load an edit cost 169 µs, against 288 at the peak, since [most of a node's work does not follow its edits](what-does-not-follow-edits.md).
 
 These three runs cost 114 core-hours.
+
+## The whole
+
+A profile-guided build of 30293ce5, with the one line of 1d858f50, played `full/workday.toml` once with 60 calm seconds and seed 93, as the earlier runs did. It had 160 four-core machines for nodes and 237 for 1,032,000 devices, and cost 423 core-hours.
+[The whole table](the-last-runs-of-0.8/whole.md) and its report are beside this entry. The lab's limit for a team's joins had [become looser](changed-tests-of-0.8.md), but set-up took only 158 s, against 316.
+
+**These were better machines than the last run's, so the gain is not all ours.** A bare round trip at half the load took 73 ms at p99, against 140. Hosts took about as much from the median node, and 0.7 cores from every tenth, against 1.1.
+On the same machines, an eighth showed only 5% fewer cores and no shorter tail. The changes to moves, herds, receipts, trees and consensus were measured at this size only together.
+
+Waits are in ms above the links, as the median and the slowest 1%.
+
+| Phase | Limit | A bare round trip | Seen | Seen in [the last run](the-whole-peak-on-0.8.md#the-whole) | Catch-up at p99 | Cores | Devices away | Dials a second |
+|---|---|---|---|---|---|---|---|---|
+| Half the load | 5 to 40 | 3, 73 | 14, 148 | 26, 319 | 1,270 | 78 | 130 | 14,100 |
+| The peak | 5 to 40 | 4, 88 | 23, 256 | 51, 1,278 | 1,360 | 100 | 5,100 | 13,100 |
+| A burst of changes | 5 to 40 | 5, 75 | 26, 369 | 54, 1,630 | 2,441 | 105 | 10,200 | 13,400 |
+| A relay is killed | 150 | 7, 253 | 48, 1,475 | 153, 8,028 | 11,862 | 104 | 219,500 | 24,300 |
+| It stays down | 85 | 6, 354 | 42, 3,670 | 126, 11,928 | 42,992 | 97 | 248,200 | 20,200 |
+| It restarts | 85 | 7, 567 | 59, 5,734 | 190, 11,469 | 15,991 | 150 | 249,000 | 19,500 |
+| A storm | 85 | 8, 231 | 46, 2,408 | 268, 12,911 | 11,993 | 132 | 55,900 | 34,100 |
+| After the storm | 5 to 40 | 6, 104 | 35, 444 | 299, 8,061 | 2,277 | 122 | 27,200 | 21,700 |
+| Another goes silent | 245 | 7, 556 | 54, 2,966 | 590, 23,593 | 6,685 | 105 | 214,500 | 21,300 |
+| It resumes | 85 | 9, 231 | 62, 1,581 | 901, 14,156 | 2,736 | 142 | 124,400 | 33,600 |
+
+**The relays now become calm again.** After the storm, 3% of devices were away, against 27%.
+
+The limit for cores at the peak is 39, from the counted socket calls, packets and signatures. Of the 100, 63 computed, 34 sent and received, and 4 served the disk.
+The median main thread computed for 31% of the time, sent for 11% and waited for a processor for 10%. It was outside a turn, waiting for work, for half of the time.
+
+| Seconds | Half of the machines | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Set-up | 148 | 151 | 158 | |
+| The peak's last edits arrive | 0.6 | 0.7 | 7.9 | A viewer's node, whose host took two cores |
+| Those of the relay's absence arrive | 38 | 51 | 61 | An author's node in cell 22 |
+| The killed relay's nodes catch up | 6.3 | 9.2 | 32 | That node was in cell 22 too. |
+
+### What stands in the way
+
+1. **At the peak, the machines.** A bare round trip already takes 88 ms at p99, and an edit takes three times that. The slowest 1% are spread over many nodes, and 70% of them waited at the author's. The lab cannot tell that from the tunnel before it. Nobody has played this on dedicated machines.
+2. **In faults, a few cells.** With a relay down, cells 22, 24, 21 and 16 had most of the slowest edits. Cell 22's node at a second relay lost 2.5 cores to its host, and its nodes at two more were then late too. Such a cell has too little time left for its devices, and nothing gives it more within a minute.
+   Moving its shards to the same relay's idle nodes would, but `operator relieve` was not running, and a move takes longer than these phases.
+3. **The refuge takes a whole relay's devices.** As one relay went silent, three nodes of its nearest neighbour had 40% of the slowest edits.
+4. **Cores.** Nodes use 62 with a fifth of the edits, and each further edit costs 122 µs, near the limit of 98. So 75 cores need less work for each connection and turn, and not a faster edit.
+   Two thirds of the calm dials follow from changes of board, since a session and its standby both move to the new board's cell.

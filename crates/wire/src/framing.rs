@@ -3,7 +3,7 @@
 //! A message is its length, then its variant and fields. A receiver ignores bytes after the fields that it knows, gives
 //! the last fields their `#[serde(default)]` if the sender knew none, and keeps a message that it cannot read as the
 //! variant `Unknown`. Whatever is signed, hashed or stored is read by [`decode`](crate::decode), which skips nothing.
-//! `docs/protocol.md` says what may be added where.
+//! `docs/mixed-releases.md` says what may be added where.
 
 use std::fmt;
 use std::marker::PhantomData;
