@@ -91,8 +91,8 @@ The median main thread computed for 31% of the time, sent for 11% and waited for
 ### What stands in the way
 
 1. **At the peak, the machines.** A bare round trip already takes 88 ms at p99, and an edit takes three times that. The slowest 1% are spread over many nodes, and 70% of them waited at the author's. The lab cannot tell that from the tunnel before it. Nobody has played this on dedicated machines.
-2. **In faults, a few cells.** With a relay down, cells 22, 24, 21 and 16 had most of the slowest edits. Cell 22's node at a second relay lost 2.5 cores to its host, and its nodes at two more were then late too. Such a cell has too little time left for its devices, and nothing gives it more within a minute.
+2. **In faults, a few cells.** With a relay down, cells 22, 21, 16 and 24 had most of the slowest edits. One of cell 22's nodes lost 2.5 cores to its host, and two more were then late too. We infer that such a cell has too little time left for its devices, and nothing gives it more within a minute.
    Moving its shards to the same relay's idle nodes would, but `operator relieve` was not running, and a move takes longer than these phases.
 3. **The refuge takes a whole relay's devices.** As one relay went silent, three nodes of its nearest neighbour had 40% of the slowest edits.
-4. **Cores.** Nodes use 62 with a fifth of the edits, and each further edit costs 122 µs, near the limit of 98. So 75 cores need less work for each connection and turn, and not a faster edit.
+4. **Cores.** Nodes use 62 with a fifth of the edits, and each further edit costs 122 µs, within twice its limit of 73. So 75 cores need less work for each connection and turn, and not a faster edit.
    Two thirds of the calm dials follow from changes of board, since a session and its standby both move to the new board's cell.
