@@ -182,3 +182,7 @@ Seeds 731,000,000 to 731,023,999 ran on the fixes of 0.7, and **13 of 24,000 fai
 | 731000323 | A change was still waiting after a minute. | Three running copies of one device took turns to commit, which is a known issue. |
 
 Seeds 732,000,000 to 732,007,499 then ran at 90c8601e, and 7 failed, all for want of progress. In 732000071, 732000735, 732001749, 732006353 and 732007351 a change was still waiting. In 732006646 a reader had not caught up after 90 s, and in 732002556 a relay was copying a blob again that it had held. None of these is traced, and no sweep ran on later code.
+
+## The sweep at 30293ce5
+
+All of 7,000 seeds passed in [the last sweep of 0.8](the-last-sweep-of-0.8.md). Parts of 940,000,000 to 940,019,999 are now used.
