@@ -1,13 +1,14 @@
 # What a node spends whatever its edits
 
-**A node's memory had grown because idle threads kept the allocator's pages, and is now 13% less in a trial. Saving was slow because a node that had once been busy stayed so.**
+**A node's memory had grown because idle threads kept the allocator's pages, and is now a fifth less. Saving was slow in part because a node that had once been busy stayed so.**
+**The slowest 1% of a calm day is nevertheless [twice what it was](#on-a-quiet-machine),** because some devices stay at a far relay.
 We found no large part of the processor's time left to cut, so 230 µs an edit, 3,000 bytes and a quarter less memory than 0.7.0's are all missed.
 
 ## The problem
 
 On a quiet machine `workday` took 3,125 MiB where 0.7.0 took 2,640, and saving 73 to 80 ms at p99 against 58 to 61. [At full size](the-whole-peak-on-0.8.md) a fifth of the edits took three fifths of the cores.
 
-All runs here are of `workday` without its large teams, with about 12,000 connections a node, in a build without LTO. They had priority on a machine that was also compiling. Each was played once.
+All runs but those on the quiet machine are of `workday` without its large teams, with about 12,000 connections a node, in a build without LTO. They had priority on a machine that was also compiling. Each was played once.
 
 ## Memory
 
@@ -81,6 +82,35 @@ One node, by `perf` with call trees, in two phases of one run. It got about 100 
 
 So the way to spend less on connections is to make fewer.
 
+## On a quiet machine
+
+`workday --time-scale 0.5` ran whole on 32 quiet cores, in turn with 0.7.0, with fresh seeds and plain release builds. No run was void or had a violation. The host took time from the first run of 0.7.0.
+
+| | 0.7.0 | 30293ce5 | 2a9ade2a, earlier |
+|---|---|---|---|
+| Seen at p99, ms | 50, 68, 45 | 103, 100, 131 | 49, 54, 50 |
+| Seen, the median | 8.8, 6.2, 5.7 | 7.5, 8.1, 7.6 | 8.6, 7.9, 9.7 |
+| Saved at p99 | 66, 58, 58 | 118, 110, 115 | 73, 80, 74 |
+| Saved, the median | 22, 17, 17 | 26, 27, 26 | 29, 26, 30 |
+| A change, the median | 1,114, 1,098, 1,065 | 639, 643, 651 | 647, 635, 659 |
+| µs an edit | 416, 360, 360 | 291, 291, 290 | 283, 278, 286 |
+| Memory, MiB | 2,748, 2,708, 2,614 | 2,423, 2,472, 2,663 | 3,344, 2,968, 3,125 |
+| Bytes an edit | 3,974, 4,018, 3,929 | 3,426, 3,486, 3,320 | 3,473, 3,358, 3,395 |
+
+Memory is a fifth less than it was, and 9% less than 0.7.0's, although their ranges overlap.
+
+**The calm tail has doubled since 2a9ade2a, and the cause is devices at a far relay.** Four more runs crossed the devices and nodes of 30293ce5 with those of c194a0c8, which has the first of the new rules for dials and none of the changes to nodes that this entry describes.
+
+| Devices | Nodes | Seen at p99 | Of the slowest 1%, a detour | Moves home in the 30 s | Saved: median, p99 | MiB | µs an edit |
+|---|---|---|---|---|---|---|---|
+| c194a0c8 | c194a0c8 | 145 | 79% | 966 | 37, 160 | 2,577 | 294 |
+| c194a0c8 | 30293ce5 | 115 | 74% | 1,686 | 28, 118 | 2,570 | 307 |
+| 30293ce5 | 30293ce5 | 144 | 74% | 1,391 | 27, 140 | 2,458 | 306 |
+| 30293ce5 | c194a0c8 | 52 | 23% | 861 | 33, 81 | 2,971 | 293 |
+
+At the end 95 to 256 devices were still at the far relay where they had started. We infer that they chose it during the loaded set-up, and now come home more slowly. The commit was not found, and the fourth run shows that it does not always happen.
+The newer nodes save 5 to 10 ms sooner at the median, and take about 4% more processor time.
+
 ## Wrong guesses
 
 - **That the growth was for each connection or board.** Sessions, connections and their subscriptions hold only about 80 MiB. We did not sample 0.7.0.
@@ -89,7 +119,8 @@ So the way to spend less on connections is to make fewer.
 
 ## What stands in the way
 
-- **The processor.** At the whole load the kernel's sockets take a third of a node. In the rest no step that could be left out has over 1.5%: loading topics and rights again has 2.3 together, the allocator 4.3 among hundreds of callers, and the tail's page faults 0.8. With huge pages and the guided build an edit should cost about 230 µs, but that was not run.
+- **The slowest 1%.** Devices must come home sooner. Without their detours, saving still takes 9 ms more than 0.7.0's at the median.
+- **The processor.** At the whole load the kernel's sockets take a third of a node. In the rest no step that could be left out has over 1.5%: loading topics and rights again has 2.3 together, the allocator 4.3 among hundreds of callers, and the tail's page faults 0.8. With huge pages and the guided build an edit should cost about 235 µs, but that was not run.
 - **Memory.** A quarter less than 0.7.0 needs about 100 MiB less a node. The free room cannot be given back without moving what lies in it, or a lower peak during the set-up.
 - **Bytes.** Nothing was tried. Without the large teams an edit takes 2,640. Of the 1,490 to devices, records are 590, cursors 310 and proofs with receipts 310.
 
