@@ -7,6 +7,7 @@ use tessellate_wire::device::ToRelay;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Stage};
+use super::relays::Looks;
 use super::session::Session;
 use super::settling::Errand;
 use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
@@ -364,6 +365,8 @@ impl Link {
             Condition::Ready if self.standby.is_none() && self.standby_relay(now) == Some(relay) => {
                 self.settling.dial_at(Errand::Needed, now)
             }
+            // What the load has used up keeps nobody at work from looking for home once it has passed.
+            Condition::Ready if self.is_calmly_used(now) && self.may_replace_session(relay, now) => now,
             Condition::Ready => self.settling.dial_at(Errand::Spare, now),
             _ if self.settling.is_loaded(now) && is_only_late() => self.settling.dial_at(Errand::Escape, now),
             _ => now,
@@ -458,16 +461,26 @@ impl Link {
     }
 
     /// Distance matters from here on. A device that signed in with a crowd may have been turned away by its nearest relay,
-    /// or have timed that one's queue, and its next review may be minutes away.
+    /// or have timed that one's queue, and its next review may be minutes away. The crowd may spoil this look too, so
+    /// there is a second once no load shows.
     fn review_first_use(&mut self, now: Time) {
-        let is_first = !self.relays.was_used && self.was_in_use(now);
-        let Some(session) = self.session.as_ref().filter(|_| is_first) else { return };
-        self.relays.was_used = true;
+        let Some(session) = self.session.as_ref().filter(|_| self.was_in_use(now)) else { return };
         let Connection { node, word, least_round_trip, .. } = session.connection;
         let has_waited = now - session.began >= CALM_AFTER;
+        self.relays.looks = match self.relays.looks {
+            Looks::Never => Looks::Once(now),
+            Looks::Once(at) if now - at >= FIRST_REVIEW && has_waited && self.is_calmly_used(now) => {
+                Looks::Twice
+            }
+            _ => return,
+        };
         if let Some(word) = word.filter(|_| has_waited && least_round_trip > 2 * CLEAR_GAIN) {
             self.relays.doubt_distances(node.relay, &word);
         }
+    }
+
+    fn is_calmly_used(&self, now: Time) -> bool {
+        self.was_in_use(now) && !self.settling.is_loaded(now)
     }
 
     fn review_gateways(&mut self, federation: &Federation) {

@@ -30,8 +30,16 @@ pub(super) struct Relays {
     /// When distances may be doubted again, and how often they have been in this place.
     doubts_at: Time,
     doubts: u32,
-    /// Whether a board has been edited or watched in this place.
-    pub was_used: bool,
+    pub looks: Looks,
+}
+
+/// How often the use of a board has had the device look for a nearer relay in this place.
+#[derive(Default, Clone, Copy)]
+pub(super) enum Looks {
+    #[default]
+    Never,
+    Once(Time),
+    Twice,
 }
 
 #[derive(Default)]
@@ -288,7 +296,7 @@ impl Relays {
     pub fn forget_distances(&mut self) {
         self.doubt_latencies();
         self.known.iter_mut().for_each(|known| (known.latency, known.is_timed) = (None, false));
-        (self.doubts_at, self.doubts, self.was_used) = Default::default();
+        (self.doubts_at, self.doubts, self.looks) = Default::default();
     }
 
     /// It may be a lie.

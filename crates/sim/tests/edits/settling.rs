@@ -135,3 +135,27 @@ fn a_device_that_bears_lateness_leaves_a_node_that_fails_as_quickly_as_ever() {
         assert!(world.run_within(ms(limit_ms), has_left), "in {limit_ms} ms with seed {seed}");
     }
 }
+
+/// Its board was first used, and its dials were spent, while every relay had a queue and its nearest the longest.
+#[test]
+fn a_device_that_signed_in_with_a_crowd_goes_home_once_the_load_has_passed() {
+    for (seed, crowd_s) in [(0, 10), (1, 25), (2, 30), (3, 65)] {
+        let mut world = World::new(seed);
+        world.tamper(|packet| match (&mut packet.message, packet.from.relay()) {
+            (Message::ToDevice(_), Some(from)) if from == relay(0) => Fate::Delay(ms(400)),
+            (Message::ToDevice(ToDevice::Pong(pong)), Some(from)) => {
+                pong.busy.insert(relay(if from == relay(4) { 3 } else { 4 }));
+                Fate::Deliver
+            }
+            _ => Fate::Deliver,
+        });
+        let [ann] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        moves_while_typing(&mut world, ann, group, crowd_s);
+        assert_ne!(relay_of(&world, ann), Some(relay(0)));
+        world.stop_tampering();
+        // A sign of load holds for 15 s.
+        moves_while_typing(&mut world, ann, group, 17);
+        assert_eq!(relay_of(&world, ann), Some(relay(0)), "after a crowd of {crowd_s} s");
+    }
+}
