@@ -65,6 +65,22 @@ The tails differed both ways by no more than the hosts' noise. More devices were
 - **Charging in full for a dial that is turned away,** and ranking a missing standby with surveys. By reading, these explain the eighth's late homecoming and part of its silence.
 - **Calling a move futile only at the refuge.** The device was home again before that, and still moved eight times in five minutes.
 
+## Coming home after a crowd
+
+With these rules a quiet `workday` had a seen p99 of 100 to 145 ms in most runs, against 50, and [three quarters of that tail were detours](what-does-not-follow-edits.md). Reading found two likely causes.
+A device looks for home once as it is first used, which in the lab is within the set-up's crowd. And what the crowd had used of its budget still held back surveys afterwards.
+Now it looks a second time, at least 16 s later, once it is in use and sees no load. Such a device's surveys wait for no budget. A script in `settling.rs` fails without the two changes, which have no figures of their own.
+
+These are **single runs** of `workday --time-scale 0.25` without its large teams, at real-time priority beside builds.
+
+| | 30293ce5 | With the changes |
+|---|---|---|
+| Away for `Start` after the warm-up, and 15 s later | 60, 29 | 110, 22 |
+| Dials for `Nearer` in those 15 s, and all dials | 803, 14,421 | 1,234, 13,240 |
+| Seen p99 in them, ms | 48 | 48 |
+
+So four in five came home, against one in two, but more were away at first. **The long tail did not show in either run, so it is not known to be gone.** It needs a fast set-up: with nodes or workers pinned to few cores, no device began far away.
+
 ## What is left
 
 - Three in four dials for home come to nothing while home is busy, and as many standbys are dialled as before. The budget bounds both.
