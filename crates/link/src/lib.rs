@@ -208,7 +208,7 @@ impl Link {
     /// Whether the device has lately left this relay for a fault, and it shows no sign of load now.
     pub fn has_strikes(&self, now: Time) -> bool {
         !self.is_slow()
-            && !self.settling.is_loaded(now)
+            && !self.load_excuses_lateness(now)
             && self.relay().is_some_and(|relay| self.relays.strikes(relay).are_recent(now))
     }
 

@@ -102,6 +102,10 @@ impl Session {
         }
     }
 
+    pub fn was_just_restarted(&self, now: Time) -> bool {
+        self.restarts > 0 && now - self.restarted_at < WORD_HOLDS_FOR
+    }
+
     pub fn is_stuck(&self, now: Time) -> bool {
         (self.settles_at..self.stuck_until).contains(&now)
     }

@@ -123,9 +123,14 @@ impl Link {
         }
     }
 
+    /// A restart is the relay's own doing, and a liar could keep the next epoch from a device that excused it.
+    pub(super) fn load_excuses_lateness(&self, now: Time) -> bool {
+        self.settling.is_loaded(now) && !self.session.as_ref().is_some_and(|it| it.was_just_restarted(now))
+    }
+
     /// Drops the complaints that another relay would earn as well. A relay may feign load, so each session is borne once.
     pub(super) fn review_lateness(&mut self, now: Time) {
-        if !self.settling.is_loaded(now) {
+        if !self.load_excuses_lateness(now) {
             return;
         }
         let is_avoided = self.current(now).is_some_and(|own| own.condition == Condition::Avoided);
@@ -134,10 +139,8 @@ impl Link {
         let is_third_busy = self.settling.third_busy_at.is_some_and(|at| now - at < WORD_HOLDS_FOR);
         let Some(session) = &mut self.session else { return };
         // A sync or a change needs most of the cell, so it is as late at any relay if that is short of time.
-        let is_cell_late = is_third_busy
-            && (session.is_crowded(now)
-                || session.connection.says_it_is_busy()
-                || session.connection.queue() > LONG_QUEUE);
+        let is_cell_late =
+            is_third_busy && (session.is_crowded(now) || session.connection.queue() > LONG_QUEUE);
         // A first refuge may be the only node that is slow, as it has just taken in a crowd.
         let bears_slowness = is_third_busy || is_refuge && self.settling.has_fled_again;
         let is_futile = match session.is_stuck(now) {
