@@ -88,3 +88,14 @@ So four in five came home, against one in two, but more were away at first. **Th
 - A device that is stuck in a late cell now waits there. That may be why the storm's slowest catch-up rose.
 - The model tester saw a stall of 4.3 s, against 1.5, when a disk filled just after load. That was on the first version, and is not traced.
 - Questions to witnesses do not grow rarer under load.
+
+## Two ways in which a liar gained
+
+The second version's rules failed two older scripts, which only the whole suite plays. In both, a relay feigns load.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `a_relay_that_only_claims_a_full_network_is_left` | A relay's own word that it is busy made its cell count as late. | That takes a queue or a crowded session again. |
+| `a_liar_gains_no_time_by_restarting_the_session` | The device gave up the old key in time, but bore the relay's restarts and so did not learn the new epoch. | Load excuses nothing for 15 s after a restart. |
+
+Switching single rules off found the first. Taking back the two rules behind the second made devices move too often again. [The last whole run](the-last-runs-of-0.8.md#the-whole) predates both fixes, and the second look for home.

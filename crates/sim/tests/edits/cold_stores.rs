@@ -172,7 +172,18 @@ fn a_groups_founding_holds_up_no_main_thread() {
 
 #[test]
 fn fencing_a_groups_further_boards_holds_up_no_main_thread() {
-    let mut world = World::new(13);
+    assert_fencing_reads_nothing_cold(false);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a main thread waited")]
+fn nor_does_it_in_a_group_that_was_founded_alone() {
+    assert_fencing_reads_nothing_cold(true);
+}
+
+fn assert_fencing_reads_nothing_cold(founds_alone: bool) {
+    let mut world = World::with(Setup { founds_alone, ..Setup::new(13) });
     let ([ann, bob], group) = team(&mut world);
     let board = nth_board(group, 1);
     world.open(bob, board);
@@ -182,7 +193,8 @@ fn fencing_a_groups_further_boards_holds_up_no_main_thread() {
     go_cold(&mut world, ms(5));
     world.commit(ann, group, Change::Remove { user: world.user(bob) });
     world.run_for(Duration::from_secs(5));
-    assert_eq!(blocking_reads(&mut world, group), [""; 0]);
+    let blocking = blocking_reads(&mut world, group);
+    assert!(blocking.is_empty(), "a main thread waited for {blocking:?}");
 }
 
 #[test]

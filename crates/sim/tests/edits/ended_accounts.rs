@@ -85,6 +85,7 @@ fn a_device_of_an_ended_user_cannot_write_while_the_members_are_away() {
 fn the_device_that_linked_the_deleter_loses_its_seat_too_across_a_restart() {
     let (mut world, [_, eve], group, key) = with_leaver(8);
     let laptop = world.link_device(eve);
+    world.run_until("it has a seat", |world| world.is_member(laptop, group));
     world.settle();
     world.devices().into_iter().filter(|it| ![eve, laptop].contains(it)).for_each(|it| world.isolate(it));
     let change = world.delete_account(laptop, &key).unwrap();
