@@ -49,3 +49,21 @@ Three more batches of seeds were cut short, so take all up to 940,020,000 as use
 
 We put the rest down to a load of 350, from reading alone: two tests of trunks, the lab's test of lost edits, one of snapshots' space, one of the History panel and four in `third-parties.test.ts`.
 In those four, Excalidraw subset a font on the main thread, where the page's policy forbids its `eval`. It does that when its worker fails, which it gives 1 s to answer.
+
+## On the last code
+
+Four changes to behaviour followed 30293ce5: an author's question no longer waits behind viewers, devices look for home twice, and load no longer excuses a relay's own word or its restarts. Two checks then ran on 95d1099b, on a calmer machine.
+
+`mixed.py` from 0.7.0 played its whole upgrade, rollback and straggler. All 24 rules held, and the longest stall was 0.6 s.
+
+Of the seeds from 950,000,000 to 950,012,999, **ten failed**, and none is traced. None reported a lost edit or a fork. A seed plays differently after any change, so passing on another commit does not date its bug.
+
+| Seeds | Failure | Also on 30293ce5 | Also on 7ba519e4 |
+|---|---|---|---|
+| 950000004, 950000794, 950006180, 950008997, 950011577 | A change still waits after 60 s. | Yes | Yes |
+| 950004069 | A board is not caught up after 60 s. | Yes | Yes |
+| 950004737, 950006717 | The same | Yes | No |
+| 950012831 | A device objects to a right snapshot. | Yes | No |
+| 950008929 | **A remover sends an edit under the old key,** with no liar. It is a resend, made while the removal's commit is under way. | No | No |
+
+Nine of them fail on 30293ce5 too, so its 7,000 clean seeds were probably luck.
