@@ -99,3 +99,8 @@ The second version's rules failed two older scripts, which only the whole suite 
 | `a_liar_gains_no_time_by_restarting_the_session` | The device gave up the old key in time, but bore the relay's restarts and so did not learn the new epoch. | Load excuses nothing for 15 s after a restart. |
 
 Switching single rules off found the first. Taking back the two rules behind the second made devices move too often again. [The last whole run](the-last-runs-of-0.8.md#the-whole) predates both fixes, and the second look for home.
+
+## The calm day on the last code
+
+`workday --time-scale 0.5` ran in turn with 0.7.0 on 32 cores, with fresh seeds. Seen p99 was 57, 77 and 69 ms on 95d1099b, against 58, 49 and 46. It had been 103, 100 and 131 on 30293ce5, on another machine, and 49 to 54 before these rules.
+So the second look for home probably took back most of the regression, but not all. Between 30 and 56 devices were still away for `Start` at the end, against 95 to 256.
