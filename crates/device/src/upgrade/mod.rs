@@ -11,12 +11,13 @@ use crate::rows::{Rows, Table, parse_numbered, without_checksum};
 use crate::{Error, Store, StoreError, blob, is_chunk_key};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
-pub(crate) const STORE_VERSION: u32 = 6;
+pub(crate) const STORE_VERSION: u32 = 7;
 /// The first version whose rows have checksums.
 const CHECKSUMMED: u32 = 3;
 const WITH_CENSUS: u32 = 4;
 /// Its rows are read as they are.
 const WITH_FRAGMENTS: u32 = 5;
+const WITH_OUTERS: u32 = 6;
 
 /// Whether its rows have no checksums yet.
 pub(crate) fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
@@ -42,7 +43,7 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
     match found {
         1..CHECKSUMMED => rows.scan_unverified(&[]).for_each(|(key, value)| rows.put_bytes(key, value)),
         CHECKSUMMED => check_keys(rows),
-        WITH_CENSUS | WITH_FRAGMENTS => {}
+        WITH_CENSUS..STORE_VERSION => {}
         STORE_VERSION => return Ok(()),
         _ => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
     }
@@ -50,7 +51,9 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
         delete_merged_edits(rows);
         charter::convert(rows);
     }
-    note_subdocuments(rows);
+    if found < WITH_OUTERS {
+        note_subdocuments(rows);
+    }
     rows.set_version(STORE_VERSION);
     Ok(())
 }
