@@ -62,7 +62,7 @@ pub use roster::{
 pub use value::{EpochHeader, EpochValue};
 
 /// The newest version of the rules. Every epoch names the one that it was made under.
-pub const RULES_VERSION: u16 = 6;
+pub const RULES_VERSION: u16 = 7;
 /// Every device that can reach the relays follows this version, so no new epoch is made under an older one.
 pub const BASE_RULES: u16 = 4;
 /// An intent can be decided until the group is this many epochs past the one that it names.

@@ -27,13 +27,14 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF, SPARED_PEERS];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF, SPARED_PEERS, AMENDMENTS];
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Everyone };
 const BRIDGING: Feature = Feature { number: 1, name: "bridging", scope: Scope::Link };
 const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
 const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
 const SPARED_PEERS: Feature = Feature { number: 4, name: "spared-peers", scope: Scope::Link };
+const AMENDMENTS: Feature = Feature { number: 5, name: "amendments", scope: Scope::Relays };
 
 impl Features {
     pub const NONE: Features = Features(0);
@@ -42,6 +43,8 @@ impl Features {
     pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
     /// Relays keep embargoes, so that an add need not wait for snapshots.
     pub const TEAMS: Features = Features::one(TEAMS.number);
+    /// The fixes of release 0.9 that change what relays store or vote on, such as version 7 of the group rules.
+    pub const AMENDMENTS: Features = Features::one(AMENDMENTS.number);
 
     /// A gateway [bridges](crate::bridge) the stalls of its standbys' nodes.
     pub const BRIDGING: Features = Features::one(BRIDGING.number);

@@ -140,6 +140,9 @@ impl<'a> Draft<'a> {
         if rules >= 6 && !before.is_on_sixth() {
             draft.take_up_sixth();
         }
+        if rules >= 7 && !before.is_on_seventh() {
+            draft.take_up_seventh();
+        }
         if rules >= 3 && before.oldest_rules() < 3 {
             draft.mark_lacking(previous);
         }

@@ -25,6 +25,14 @@ pub(crate) struct Standing {
     pub fourth: Option<Box<Fourth>>,
     pub fifth: Option<Box<Fifth>>,
     pub sixth: Option<Box<Sixth>>,
+    pub seventh: Option<Box<Seventh>>,
+}
+
+/// What version 7 has added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seventh {
+    /// The group's first epoch under these rules or later ones.
+    pub since: u64,
 }
 
 /// What version 6 has added.
@@ -91,24 +99,26 @@ pub(crate) struct Extension {
 
 /// The parts are borrowed for writing, and owned for reading.
 #[derive(Serialize, Deserialize)]
-enum Encoded<E, F4, F5, F6> {
+enum Encoded<E, F4, F5, F6, F7> {
     Live,
     Deleted,
     Extended { is_deleted: bool, extension: E },
     Fourth { is_deleted: bool, extension: E, fourth: F4 },
     Fifth { is_deleted: bool, extension: E, fourth: F4, fifth: F5 },
     Sixth(bool, E, F4, F5, F6),
+    Seventh(bool, E, F4, F5, F6, F7),
 }
 
-type Decoded = Encoded<Extension, Box<Fourth>, Box<Fifth>, Box<Sixth>>;
+type Decoded = Encoded<Extension, Box<Fourth>, Box<Fifth>, Box<Sixth>, Box<Seventh>>;
 
 impl Serialize for Standing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Standing { is_deleted, ref extension, ref fourth, ref fifth, ref sixth } = *self;
+        let Standing { is_deleted, ref extension, ref fourth, ref fifth, ref sixth, ref seventh } = *self;
         let encoded = match (extension, fourth, fifth, sixth) {
-            (Some(extension), Some(fourth), Some(fifth), Some(sixth)) => {
-                Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth)
-            }
+            (Some(extension), Some(fourth), Some(fifth), Some(sixth)) => match seventh {
+                Some(seventh) => Encoded::Seventh(is_deleted, extension, fourth, fifth, sixth, seventh),
+                None => Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth),
+            },
             (Some(extension), Some(fourth), Some(fifth), None) => {
                 Encoded::Fifth { is_deleted, extension, fourth, fifth }
             }
@@ -124,6 +134,10 @@ impl Serialize for Standing {
 impl From<Decoded> for Standing {
     fn from(encoded: Decoded) -> Standing {
         let (is_deleted, extension, fourth, fifth, sixth) = match encoded {
+            Encoded::Seventh(is_deleted, extension, fourth, fifth, sixth, seventh) => {
+                let earlier = Standing::from(Encoded::Sixth(is_deleted, extension, fourth, fifth, sixth));
+                return Standing { seventh: Some(seventh), ..earlier };
+            }
             Encoded::Live => (false, None, None, None, None),
             Encoded::Deleted => (true, None, None, None, None),
             Encoded::Extended { is_deleted, extension } => (is_deleted, Some(extension), None, None, None),
@@ -137,6 +151,6 @@ impl From<Decoded> for Standing {
                 (is_deleted, Some(extension), Some(fourth), Some(fifth), Some(sixth))
             }
         };
-        Standing { is_deleted, extension, fourth, fifth, sixth }
+        Standing { is_deleted, extension, fourth, fifth, sixth, seventh: None }
     }
 }

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
-use extension::{Extension, Fifth, Fourth, Sixth, Standing};
+use extension::{Extension, Fifth, Fourth, Seventh, Sixth, Standing};
 pub use moves::{GOING_REMEMBERED_S, MAX_MOVES, Move, Moves};
 pub use ownership::DELETED_KEPT_S;
 pub(crate) use past::Past;

@@ -2,7 +2,7 @@
 
 use tessellate_wire::{DeviceId, Features};
 
-use super::{Draft, Fifth, Roster, SeatKind, Sixth};
+use super::{Draft, Fifth, Roster, SeatKind, Seventh, Sixth};
 use crate::{Action, BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION, Reason, Role};
 
 /// The newest rules, up to a release's `own`, that new epochs may name in a federation with these features.
@@ -11,6 +11,8 @@ pub fn rules_in_use(own: u16, features: Features) -> u16 {
         own.min(BASE_RULES)
     } else if !features.contains(Features::TEAMS) {
         own.min(5)
+    } else if !features.contains(Features::AMENDMENTS) {
+        own.min(6)
     } else {
         own
     }
@@ -39,6 +41,15 @@ impl Roster {
 
     pub(crate) fn sixth(&self) -> Option<&Sixth> {
         self.standing.sixth.as_deref()
+    }
+
+    /// Whether the group has taken up version 7, which is for good.
+    pub fn is_on_seventh(&self) -> bool {
+        self.seventh().is_some()
+    }
+
+    pub(crate) fn seventh(&self) -> Option<&Seventh> {
+        self.standing.seventh.as_deref()
     }
 
     /// The newest version that the next epoch may name.
@@ -105,6 +116,10 @@ impl Draft<'_> {
 
     pub(super) fn take_up_sixth(&mut self) {
         self.roster.standing.sixth = Some(Box::new(Sixth { since: self.before.epochs, ..Sixth::default() }));
+    }
+
+    pub(super) fn take_up_seventh(&mut self) {
+        self.roster.standing.seventh = Some(Box::new(Seventh { since: self.before.epochs }));
     }
 
     pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {
