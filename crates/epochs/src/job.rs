@@ -35,8 +35,6 @@ pub struct Base {
     pub observer: Option<Arc<Observer>>,
     /// Those of the observer and the roster.
     pub rows: Option<[Stored; 2]>,
-    /// Release 0.7 reads only whole rows.
-    pub may_write_differences: bool,
 }
 
 pub enum Work {
@@ -113,8 +111,7 @@ fn advance(group: GroupId, base: &Base, work: &Work) -> Result<Advance, Error> {
         Err(_) if values.len() > 1 => follow(observer, &values, work, 0),
         result => result,
     }?;
-    let [observer_row, roster_row] =
-        base.rows.clone().filter(|_| base.may_write_differences).unwrap_or_default();
+    let [observer_row, roster_row] = base.rows.clone().unwrap_or_default();
     let rows = [
         observer_row.followed_by(encode(&Bytes::from(observer.to_bytes()))),
         roster_row.followed_by(encode(observer.roster())),

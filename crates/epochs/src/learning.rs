@@ -8,7 +8,7 @@ use tessellate_consensus::{
 use tessellate_group::{Access, Assumption, Chapters, Error};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
-use tessellate_wire::{Features, GroupId, Hash, NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
 use super::chapters::{self, Gathering};
@@ -200,10 +200,7 @@ impl<H: Host> Group<'_, H> {
             base.rows =
                 Part::Observer.read(store, id).and_then(|row| Some([row, Part::Roster.read(store, id)?]));
         }
-        let base = Base {
-            may_write_differences: self.host.federation().features.contains(Features::TEAMS),
-            ..base.clone()
-        };
+        let base = base.clone();
         self.learner.is_working = true;
         self.wake_by(self.now + FETCH_TIMEOUT);
         self.load.note_started();

@@ -6,7 +6,7 @@ use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::shorthand::Short;
-use tessellate_wire::{Features, NodeId, Refusal, Topic};
+use tessellate_wire::{NodeId, Refusal, Topic};
 
 use super::Gateway;
 use super::backlogs::HARMLESS_BYTES;
@@ -60,13 +60,8 @@ impl Gateway {
         let session_named = |name: u64| self.sessions.named(from, name);
         match message {
             Down::Reply { session, pace, message } => {
-                if let Some((id, session)) = session_named(session) {
-                    let short = session
-                        .release
-                        .features
-                        .contains(Features::BRIEF)
-                        .then(|| Short::of_saved(&message, &mut cx.arena))
-                        .flatten();
+                if let Some((id, _)) = session_named(session) {
+                    let short = Short::of_saved(&message, &mut cx.arena);
                     self.reply(cx, id, pace, &short.unwrap_or(message));
                 }
             }

@@ -49,7 +49,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::Up;
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
-use tessellate_wire::{DeviceId, Features, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec, live};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec, live};
 use uplinks::Uplinks;
 
 use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
@@ -310,7 +310,7 @@ impl Gateway {
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { .. }, ToRelay::StandBy { in_use, rank, boards }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_WISH, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                session.sends_copies = session.release.features.contains(Features::BRIDGING);
+                session.sends_copies = true;
                 self.leave_owners(cx, id);
                 let wish = Wish { in_use, rank, boards };
                 self.standbys.insert(cx, &mut self.sessions, &mut self.pulses, id, wish);

@@ -5,8 +5,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tessellate_wire::Time;
 use tessellate_wire::device::{Request, ToRelay};
-use tessellate_wire::{Features, Time};
 
 use super::Link;
 use super::connection::Connection;
@@ -59,8 +59,11 @@ impl Link {
 
     /// The standby, even while it is a candidate. On a full network a copy would only add to the cause.
     fn bridge(&self) -> Option<&Connection> {
-        let can_bridge = |one: &&Connection| one.watches.is_some() && one.has(Features::BRIDGING);
-        self.standby.iter().chain(&self.candidates).find(can_bridge).filter(|_| !self.is_congested())
+        self.standby
+            .iter()
+            .chain(&self.candidates)
+            .find(|one| one.watches.is_some())
+            .filter(|_| !self.is_congested())
     }
 
     fn usual_save(&self) -> Duration {

@@ -8,7 +8,7 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BoardId, Features, NodeId, Release, Time};
+use tessellate_wire::{BoardId, NodeId, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
 use crate::{ConnectionId, DialReason, Output};
@@ -96,10 +96,6 @@ impl Connection {
             (self.watches, self.rank, self.boards) = (Some(in_use), rank, boards.to_vec());
             self.send(&ToRelay::StandBy { in_use, rank: Some(rank), boards: boards.to_vec() }, outputs);
         }
-    }
-
-    pub fn has(&self, features: Features) -> bool {
-        self.release.is_some_and(|release| release.features.contains(features))
     }
 
     pub fn ping(&mut self, now: Time) {

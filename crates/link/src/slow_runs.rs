@@ -18,7 +18,7 @@ struct Awaited {
     board: BoardId,
     /// Until it is reported.
     since: Option<Time>,
-    /// How many large runs the gateway has announced and not delivered. One of release 0.6 announces none.
+    /// How many large runs the gateway has announced and not delivered.
     queued: usize,
 }
 

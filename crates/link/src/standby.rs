@@ -1,7 +1,7 @@
 //! A second connection, kept ready while a board is open, so that a failover needs no handshake.
 
 use tessellate_wire::chooser::{Condition, choose};
-use tessellate_wire::{BoardId, Features, Federation, RelayId, Rng, Time};
+use tessellate_wire::{BoardId, Federation, RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
@@ -56,9 +56,7 @@ impl Link {
         let Some((standby, own)) = self.standby.as_ref().zip(self.in_use().map(|own| own.node)) else {
             return;
         };
-        let has_sibling = || {
-            standby.has(Features::BRIDGING) && federation.node(own).is_some_and(|it| !it.shards.is_empty())
-        };
+        let has_sibling = || federation.node(own).is_some_and(|it| !it.shards.is_empty());
         let watched = match standby.watches.filter(|watched| watched.relay == own.relay) {
             _ if !self.is_out_of_cell(standby) || has_sibling() => own,
             Some(watched) => watched,

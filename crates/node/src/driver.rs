@@ -11,7 +11,6 @@ use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::release::Scope;
 use tessellate_wire::{Charter, Clock, Features, NodeId, RelaySet, Release, Shards, Time};
 
 use crate::abridging::Abridging;
@@ -86,7 +85,7 @@ impl Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             release: Release::own(),
-            asked_of_devices: Features::of(&[Scope::Everyone]),
+            asked_of_devices: Features::required(),
             id: home.id,
             charter: home.charter.clone(),
             signer: home.signer.clone(),

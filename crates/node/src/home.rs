@@ -60,11 +60,11 @@ impl Home {
             "the federation has turned on features that release {} lacks ({lacking}); start a release that has them",
             Release::own()
         );
-        // No node turns it on by itself, since that would stop other operators' nodes of 0.6 for good.
+        // No node turns it on by itself, since that would stop other operators' older nodes for good.
         ensure!(
-            charter.federation.features.contains(Features::SAFEGUARDS),
-            "this release needs the feature `safeguards`, which is off in {}. The node's data is as it was. Run release {}, \
-             have all five operators turn it on (`tessellate operator propose-features safeguards`), and upgrade then. \
+            charter.federation.features.contains(Features::required()),
+            "this release needs the feature `teams`, which is off in {}. The node's data is as it was. Run release {}, \
+             have all five operators turn it on (`tessellate operator propose-features teams`), and upgrade then. \
              If they have done so, give this node the newest federation file",
             given_path.display(),
             Release::OLDEST_PEER

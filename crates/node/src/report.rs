@@ -158,7 +158,7 @@ impl Report {
             )
         })?;
         ensure!(
-            report.release.features.contains(Features::SAFEGUARDS),
+            report.release.features.contains(Features::required()),
             "it is of a release before {0}, the oldest that this one runs beside; upgrade it with the program of {0} first",
             Release::OLDEST_PEER
         );

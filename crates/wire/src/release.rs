@@ -31,15 +31,14 @@ pub const FEATURES: &[Feature] = &[SAFEGUARDS, BRIDGING, TEAMS, BRIEF, SPARED_PE
 
 const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Everyone };
 const BRIDGING: Feature = Feature { number: 1, name: "bridging", scope: Scope::Link };
-const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Relays };
+const TEAMS: Feature = Feature { number: 2, name: "teams", scope: Scope::Everyone };
 const BRIEF: Feature = Feature { number: 3, name: "brief", scope: Scope::Link };
 const SPARED_PEERS: Feature = Feature { number: 4, name: "spared-peers", scope: Scope::Link };
 const AMENDMENTS: Feature = Feature { number: 5, name: "amendments", scope: Scope::Relays };
 
 impl Features {
     pub const NONE: Features = Features(0);
-    /// The fixes of release 0.7 that change what relays store or vote on. A node starts only once it is on, which keeps
-    /// out the nodes and devices of releases before [`Release::OLDEST_PEER`].
+    /// The fixes of release 0.7 that change what relays store or vote on.
     pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
     /// Relays keep embargoes, so that an add need not wait for snapshots.
     pub const TEAMS: Features = Features::one(TEAMS.number);
@@ -63,6 +62,12 @@ impl Features {
     /// Those of this release that a federation must turn on. A new one starts with them on.
     pub fn of_federation() -> Features {
         Features::of(&[Scope::Relays, Scope::Everyone])
+    }
+
+    /// A node starts only once these are on, which keeps out the nodes and devices of releases before
+    /// [`Release::OLDEST_PEER`].
+    pub fn required() -> Features {
+        Features::of(&[Scope::Everyone])
     }
 
     /// This release's features of these scopes.
@@ -153,7 +158,7 @@ pub struct Release {
 
 impl Release {
     /// The oldest that this one runs beside. What any earlier one has stored still opens.
-    pub const OLDEST_PEER: &str = "0.7";
+    pub const OLDEST_PEER: &str = "0.8";
 
     /// The one that this program is of.
     pub fn own() -> Release {

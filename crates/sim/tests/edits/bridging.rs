@@ -7,8 +7,8 @@ use std::time::Duration;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::{Features, GroupId, Topic};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::{GroupId, Topic};
 
 use crate::alarms::{count_moves, pair, pair_in_many_groups, time_to_see};
 use crate::cells::{gateway_of, owner};
@@ -322,26 +322,4 @@ fn a_board_that_is_opened_before_a_stall_is_bridged_in_place_of_the_last() {
     assert_eq!(bridged.get(), 1);
     world.resume(relay(0));
     world.settle();
-}
-
-/// Release 0.7 would store every copy.
-#[test]
-fn a_standby_that_cannot_bridge_gets_no_copies_and_still_takes_over() {
-    let (mut world, [ann, bob], group) = pair(Setup::new(9));
-    world.tamper(|packet| {
-        match &mut packet.message {
-            Message::ToDevice(ToDevice::Release(release)) => release.features = Features::SAFEGUARDS,
-            Message::ToRelay(ToRelay::StandBy { boards, .. }) => boards.clear(),
-            _ => {}
-        }
-        Fate::Deliver
-    });
-    world.reset_connections(ann);
-    world.run_for(Duration::from_secs(40));
-    let copies = count_copies(&mut world, ann);
-    world.pause(relay(0));
-    world.set(ann, group, "key", "1");
-    world.run_for(ms(600));
-    assert_eq!(copies.get(), 0);
-    assert!(world.run_within(ms(600), |world| world.board(bob, group).contains_key("key")));
 }

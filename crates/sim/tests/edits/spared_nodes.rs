@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Message, World, ms, relay};
+use tessellate_wire::GroupId;
 use tessellate_wire::device::Request;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{Features, GroupId};
 
 use crate::{relay_of, request_from, team};
 
@@ -62,21 +62,6 @@ fn a_spared_node_keeps_its_viewers_and_its_copy_and_signs_only_once_it_is_needed
     let edit = world.set(devices[0], group, "first", "1");
     world.run_for(ms(2000));
     assert!(world.is_saved(edit));
-    type_for(&mut world, devices, group, 2);
-    assert!(receipts.get() > 20, "{receipts:?}");
-}
-
-#[test]
-fn an_origin_of_the_last_release_still_gets_receipts() {
-    let (mut world, devices, group) = strained_team(2);
-    world.tamper(|packet| {
-        if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message {
-            pong.release.features = pong.release.features.without(Features::SPARED_PEERS);
-        }
-        Fate::Deliver
-    });
-    type_for(&mut world, devices, group, 2);
-    let receipts = count_from_the_slow(&mut world, is_receipt);
     type_for(&mut world, devices, group, 2);
     assert!(receipts.get() > 20, "{receipts:?}");
 }

@@ -11,7 +11,7 @@ use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Charter, Features, Federation, PublicKey, RelayId, RelaySet, Signature};
+use tessellate_wire::{Charter, Federation, PublicKey, RelayId, RelaySet, Signature};
 
 use super::description::{Description, VERSION};
 use super::fleet::{Answer, Fleet};
@@ -267,8 +267,7 @@ fn consult_nodes(files: SeatFiles, evidence: &activating::Evidence) -> anyhow::R
 /// The first look keeps an operator from binding itself to a proposal that has already lost.
 fn sign_unrivalled(fleet: &Fleet, amendment: &Amendment, is_checked: bool) -> anyhow::Result<Signature> {
     let caller = fleet.caller();
-    // Nodes of release 0.7 pass endorsements on only once it is on.
-    if !caller.charter.federation.features.contains(Features::SAFEGUARDS) || !is_checked {
+    if !is_checked {
         let signature = fleet.seat.endorse(amendment)?;
         rivals::tell_relays(&caller, amendment);
         return Ok(signature);

@@ -12,7 +12,7 @@ use tessellate_node::{Backing, Stance};
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{Features, NodeId, RelayId, RelaySet, RelaySigned};
+use tessellate_wire::{NodeId, RelayId, RelaySet, RelaySigned};
 
 use super::fleet::{Fleet, ask_each};
 use super::status::POLL;
@@ -60,7 +60,7 @@ pub fn ensure_none(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()>
 pub fn ensure_no_rotation_has_passed(fleet: &Fleet) -> anyhow::Result<()> {
     let (caller, key) = (fleet.caller(), fleet.seat.keys.newest().public());
     let federation = &caller.charter.federation;
-    if fleet.seat.operator().keys.contains(&key) || !federation.features.contains(Features::SAFEGUARDS) {
+    if fleet.seat.operator().keys.contains(&key) {
         return Ok(());
     }
     let amendment = Amendment { follows: federation.keys_hash(), seat: caller.signer.relay, key };
@@ -99,9 +99,6 @@ pub fn declare(caller: &Caller, amendment: &Amendment) -> anyhow::Result<()> {
 pub fn tell_relays(caller: &Caller, amendment: &Amendment) -> [Vec<anyhow::Error>; RELAYS] {
     let (backing, federation) = (Backing { amendment: amendment.clone() }, &caller.charter.federation);
     at_each_relay(|relay| {
-        if relay != caller.signer.relay && !federation.features.contains(Features::SAFEGUARDS) {
-            return Vec::new();
-        }
         let nodes = &federation.operator(relay).nodes;
         let answers = ask_each(caller, nodes, |caller, node| caller.note_backing(relay, node, &backing));
         let name = |node: &NodeInfo| node_name(federation, NodeId { relay, number: node.number });

@@ -21,7 +21,7 @@ const FEATURE: Features = Features::one(62);
 #[tokio::test]
 async fn status_shows_the_releases_of_the_node_its_peers_and_its_devices() {
     let relays = Relays::start();
-    let later = Release { version: [99, 1, 2], features: Features::SAFEGUARDS | FEATURE };
+    let later = Release { version: [99, 1, 2], features: Features::required() | FEATURE };
     let mut device = RawDevice::connect(&relays).await;
     device.hello.release = later;
     let _device = device.admit().await;
@@ -33,30 +33,30 @@ async fn status_shows_the_releases_of_the_node_its_peers_and_its_devices() {
     );
     assert_eq!(
         status["core"]["device_releases"],
-        json!([[{ "version": [99, 1, 2], "features": [0, 62] }, 1]])
+        json!([[{ "version": [99, 1, 2], "features": [0, 2, 62] }, 1]])
     );
     let text = operator(&relays.node(0).dir, "status --config node.toml").expect(0);
-    assert!(text.contains("1 of 99.1.2 with safeguards, #62"), "{text}");
+    assert!(text.contains("1 of 99.1.2 with safeguards, teams, #62"), "{text}");
     assert_eq!(text.matches(&Release::own().to_string()).count(), 5, "{text}");
 }
 
 #[test]
-fn status_works_against_nodes_of_0_7_and_later_and_says_what_to_do_with_an_older_one() {
+fn status_works_against_nodes_of_0_8_and_later_and_says_what_to_do_with_an_older_one() {
     let relays = Relays::start();
     let own = status_once_safe(&relays, 0);
     let [mut too_old, mut earlier, mut later] = [(); 3].map(|()| own.clone());
-    too_old["release"] = json!({ "version": [0, 6, 0], "features": [] });
-    earlier["release"] = json!({ "version": [0, 7, 0], "features": [0] });
+    too_old["release"] = json!({ "version": [0, 7, 0], "features": [0] });
+    earlier["release"] = json!({ "version": [0, 8, 0], "features": [0, 2] });
     earlier.as_object_mut().unwrap().remove("effort");
     earlier["core"].as_object_mut().unwrap().retain(|key, _| {
         ["can_vote", "is_repaired", "is_level", "has_records_in_reach", "peers"].contains(&&**key)
     });
-    later["release"] = json!({ "version": [99, 0, 0], "features": [0, 62], "further": true });
+    later["release"] = json!({ "version": [99, 0, 0], "features": [0, 2, 62], "further": true });
     later["core"]["further"] = json!(7);
     for (report, release) in [
         (too_old, None),
-        (earlier, Some("0.7.0 with safeguards")),
-        (later, Some("99.0.0 with safeguards, #62")),
+        (earlier, Some("0.8.0 with safeguards, teams")),
+        (later, Some("99.0.0 with safeguards, teams, #62")),
     ] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let admin = listener.local_addr().unwrap();
@@ -73,7 +73,7 @@ fn status_works_against_nodes_of_0_7_and_later_and_says_what_to_do_with_an_older
         let status =
             |options| operator(&relays.cluster.dir, &format!("status --config other.toml {options}"));
         let Some(release) = release else {
-            status("--json").expect_failure("upgrade it with the program of 0.7 first");
+            status("--json").expect_failure("upgrade it with the program of 0.8 first");
             continue;
         };
         assert!(status("--wait 5").expect(0).contains(release));
@@ -85,41 +85,41 @@ fn status_works_against_nodes_of_0_7_and_later_and_says_what_to_do_with_an_older
 }
 
 #[tokio::test]
-async fn a_device_of_0_6_is_told_to_upgrade_and_one_of_0_7_is_admitted() {
+async fn a_device_of_0_7_is_told_to_upgrade_and_one_of_0_8_is_admitted() {
     let relays = Relays::start();
     let mut device = RawDevice::connect(&relays).await;
-    device.hello.release = Release { version: [0, 6, 0], features: Features::NONE };
-    let greeting = device.greeting();
-    assert_eq!(device.refusal_of(greeting).await, Some(Refusal::Outdated { lacking: Features::SAFEGUARDS }));
-    let mut device = RawDevice::connect(&relays).await;
     device.hello.release = Release { version: [0, 7, 0], features: Features::SAFEGUARDS };
+    let greeting = device.greeting();
+    assert_eq!(device.refusal_of(greeting).await, Some(Refusal::Outdated { lacking: Features::TEAMS }));
+    let mut device = RawDevice::connect(&relays).await;
+    device.hello.release = Release { version: [0, 8, 0], features: Features::required() };
     device.admit().await;
 }
 
 #[test]
-fn no_node_starts_until_safeguards_is_on_which_takes_no_running_node() {
+fn no_node_starts_until_teams_is_on_which_takes_no_running_node() {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = lay_out_stored_cluster(&folder.path().join("relays"));
     let (dir, node) = (cluster.dir.clone(), &cluster.nodes[0]);
-    // As release 0.6 assembled it.
-    cluster.federation.charter.federation.features = Features::NONE;
+    // As release 0.7 assembled it.
+    cluster.federation.charter.federation.features = Features::SAFEGUARDS;
     files::replace(&dir.join("federation.toml"), FederationFile::to_toml(&cluster.federation).as_bytes())
         .unwrap();
     let before = files_under(&node.dir);
     for options in [&["--check", "--config"][..], &["--config"]] {
         Outcome::of(tessellate().arg("node").args(options).arg(node.config_path()))
-            .expect_failure("needs the feature `safeguards`");
+            .expect_failure("needs the feature `teams`");
     }
     assert_eq!(files_under(&node.dir), before);
 
-    let proposal = operator(&dir, "propose-features --federation federation.toml safeguards").expect(0);
+    let proposal = operator(&dir, "propose-features --federation federation.toml teams").expect(0);
     fs::write(dir.join("proposal.toml"), proposal).unwrap();
     for relay in &cluster.federation.charter.federation.relays {
         operator(&dir, &format!("endorse {} --unchecked proposal.toml", seat(&relay.name))).expect(0);
     }
     operator(&dir, "amend --federation federation.toml --unchecked proposal.toml").expect(0);
     let relays = Relays::run(cluster, folder);
-    assert_eq!(relays.node(0).report().unwrap().edition.features, Features::SAFEGUARDS);
+    assert_eq!(relays.node(0).report().unwrap().edition.features, Features::required());
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage, PledgeMessage}
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Features, GroupId, Hash, Map, NodeId, Shard, Time, Topic, outline};
+use tessellate_wire::{GroupId, Hash, Map, NodeId, Shard, Time, Topic, outline};
 
 use super::parked::{BatchId, Need, Slot};
 use super::pledges::Pledges;
@@ -285,7 +285,7 @@ impl Copy {
             false => Record::digests(records.into_iter()),
         };
         let (root, taken) = (Tree::over(digests.iter().copied()).root(), &batch.taken);
-        let is_spared = may_leave_unsigned(cx, from, batch);
+        let is_spared = may_leave_unsigned(cx, batch);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
             || !is_spared && !taken.is_valid(&cx.federation)
@@ -410,11 +410,8 @@ impl Copy {
 }
 
 /// An origin hurries a spared peer if it needs its receipt, and an outline asks for nothing else.
-fn may_leave_unsigned(cx: &Context, from: NodeId, batch: &Batch) -> bool {
-    let release = || cx.peers.get(from)?.release;
-    let is_spared = cx.ladder.rung() >= Rung::Spared
-        && !batch.hurried.contains(cx.id.relay)
-        && release().is_some_and(|release| release.features.contains(Features::SPARED_PEERS));
+fn may_leave_unsigned(cx: &Context, batch: &Batch) -> bool {
+    let is_spared = cx.ladder.rung() >= Rung::Spared && !batch.hurried.contains(cx.id.relay);
     !batch.is_outline && (is_spared || batch.excused.contains(cx.id.relay))
 }
 
