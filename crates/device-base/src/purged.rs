@@ -2,17 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_wire::{BoardId, BoardKey, GroupId, Map, Set, Time, Topic};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Map, Set, Topic};
 
 use crate::Store;
 use crate::rows::{Rows, Table, parse_board};
-
-/// Reading a group's trash afresh for a purge, since a board may have been brought back while that waited.
-pub enum TrashCheck {
-    Due,
-    Syncing,
-    Read { at: Time, trashed: Set<BoardKey> },
-}
 
 #[derive(Default)]
 pub struct Purged {
@@ -91,6 +84,10 @@ impl Purged {
         // A store may have to load the keys of these, so only the boards that it has are named.
         for board in &stored {
             Table::CONTENT.iter().for_each(|table| rows.delete_all(&table.of_board(*board)));
+        }
+        if !stored.is_empty() {
+            rows.shred();
+            rows.ticket();
         }
     }
 

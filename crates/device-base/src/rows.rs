@@ -20,6 +20,8 @@ pub enum Table {
     Ending = b';',
     /// By space: the changes of members that have yet to reach the groups which follow it.
     Followings = b'<',
+    /// By board: what the device remembers about its place in the trash.
+    Trash = b'~',
     /// By board: one that has moved or is being detached, and whose new group may lack something.
     Moving = b'=',
     /// By group: where its detached boards have gone.

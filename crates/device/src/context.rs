@@ -25,12 +25,12 @@ use crate::carrier::Carrier;
 use crate::device::Sharing;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status, Unlifted};
+use crate::membership::{Purge, Refused};
 use crate::own_removals::OwnRemovals;
-use crate::purged::TrashCheck;
 use crate::reading::holdings::{Holdings, Question};
 use crate::rows::{Rows, Table, Ticket};
 use crate::sealing::parse_authored;
-use crate::timers::{AFTER_REFUSAL, FIRST_RETRY, LONGEST_RETRY, TRASH_STANDS};
+use crate::timers::{AFTER_REFUSAL, FIRST_RETRY, LONGEST_RETRY};
 use crate::{Config, Event, Store, learned_charter};
 
 /// The device, as the [`Host`] of its [`Membership`].
@@ -61,7 +61,7 @@ pub struct Context<S> {
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) embargoes: crate::device::Embargoes,
     pub(crate) purged: crate::purged::Purged,
-    pub(crate) trash_checks: BTreeMap<GroupId, TrashCheck>,
+    pub(crate) trash: crate::trash::Trash,
     pub(crate) moves: crate::moves::Moves,
     pub(crate) differing_folds: u64,
     pub(crate) wrong_snapshots: u64,
@@ -354,17 +354,8 @@ impl<S: Store> Host for Context<S> {
         self.purged.note(&mut self.rows, group, boards);
     }
 
-    fn are_in_trash(&mut self, group: GroupId, boards: &[BoardKey]) -> Option<bool> {
-        let now = self.now();
-        match self.trash_checks.remove(&group) {
-            Some(TrashCheck::Read { at, trashed }) if now < at + TRASH_STANDS => {
-                let is_gone = |key| self.purged.contains(BoardId { group, key });
-                return Some(boards.iter().all(|key| trashed.contains(key) || is_gone(*key)));
-            }
-            Some(TrashCheck::Syncing) => self.trash_checks.insert(group, TrashCheck::Syncing),
-            _ => self.trash_checks.insert(group, TrashCheck::Due),
-        };
-        None
+    fn may_purge(&mut self, group: GroupId, purge: Purge) -> Option<Result<(), Refused>> {
+        self.trash.verdict(group, purge, self.clock.now)
     }
 
     fn note_moves(&mut self, group: GroupId, moves: &tessellate_group::Moves) {

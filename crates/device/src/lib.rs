@@ -23,6 +23,7 @@ mod reading;
 mod refusals;
 mod salvage;
 mod sealing;
+mod trash;
 mod upgrade;
 
 pub use attachment_cache::keys_of_unfinished_downloads;

@@ -40,7 +40,7 @@ mod writer;
 use bytes::Bytes;
 
 pub use catalogue::VersionId;
-pub use catalogue::{Catalogue, Entry, Holding};
+pub use catalogue::{Catalogue, Entry, Holding, Luggage};
 pub use contest::{Contest, KeyOutcome, MapKey, Outranking, ValueId};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;

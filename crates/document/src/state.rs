@@ -353,10 +353,16 @@ impl BoardState {
         }) && super::merge_updates(updates.iter().copied()).and_then(|all| self.reuses_ids(&all)) != Ok(true)
     }
 
-    pub fn has_subdocuments(&self) -> bool {
+    /// Their guids.
+    pub fn subdocuments(&self) -> Vec<String> {
         use super::block::{Content, kind};
-        let mut blocks = self.pruned_with(&[]).blocks.into_iter();
-        blocks.any(|block| matches!(block.content, Content::Single { kind: kind::SUBDOCUMENT, .. }))
+        let guids = self.pruned_with(&[]).blocks.into_iter().filter_map(|block| match block.content {
+            Content::Single { kind: kind::SUBDOCUMENT, bytes } => {
+                super::reader::Reader::new(bytes).text().ok()
+            }
+            _ => None,
+        });
+        guids.map(String::from).collect()
     }
 
     pub fn keeps_history(&self) -> bool {

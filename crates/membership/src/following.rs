@@ -10,12 +10,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Action, MAX_MOVES};
-use tessellate_wire::{BoardId, BoardKey, GroupId, Hash, UserId};
+use tessellate_group::Action;
+use tessellate_wire::{GroupId, UserId};
 
 use super::changes::Part;
 use super::group::{FollowerVisit, Goal, SpaceCheck};
-use super::{Asked, ChangeId, Error, Host, Membership, Refused, Role};
+use super::{ChangeId, Host, Membership, Refused, Role};
 use crate::rows::Table;
 
 /// By space.
@@ -57,37 +57,6 @@ impl Followings {
 }
 
 impl Membership {
-    /// Fails unless the space could name one more detached board. Returns what [`Self::name_move`] needs.
-    pub fn check_move(&mut self, host: &mut impl Host, space: GroupId) -> Result<Hash, Error> {
-        self.check_rules_for(host, &Action::EndFollowing(space), "a board can be detached")?;
-        let roster = self.roster(host, space).ok_or(Error::NotMember)?;
-        if roster.moves().is_some_and(|moves| moves.len() >= MAX_MOVES) {
-            return Err(Refused::from(tessellate_group::Reason::TooLarge).into());
-        }
-        Ok(roster.members_hash())
-    }
-
-    /// Whether the group says that it was made for this board.
-    pub fn has_adopted(&mut self, host: &mut impl Host, group: GroupId, board: BoardId) -> bool {
-        self.roster(host, group).is_some_and(|roster| roster.origin() == Some(board))
-    }
-
-    pub fn adopt(&mut self, host: &mut impl Host, to: GroupId, board: BoardId) -> Result<ChangeId, Error> {
-        self.pursue(host, to, Asked::Detach { to }, [Goal::Act(Action::Adopt(board))])
-    }
-
-    /// Says in the space where a board has gone. It is refused unless the space still has these members.
-    pub fn name_move(
-        &mut self,
-        host: &mut impl Host,
-        (space, board): (GroupId, BoardKey),
-        (to, inherit): (GroupId, Option<Role>),
-        members: Hash,
-    ) -> Result<ChangeId, Error> {
-        let goal = Goal::Act(Action::Detach { board, to, inherit, members });
-        self.pursue(host, space, Asked::Detach { to }, [goal])
-    }
-
     /// Whether a space's change of members has yet to reach a group that follows it.
     pub fn is_passing_on(&self) -> bool {
         !self.shared.followings.0.is_empty()

@@ -84,9 +84,9 @@ pub trait Host {
 
     /// A certified epoch shows that these boards are purged. Some may have been named before.
     fn note_purged(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]);
-    /// Whether relays have just shown that these boards are in the trash, or gone. If that is not known yet,
-    /// [`super::Membership::resume_wishes`] follows.
-    fn are_in_trash(&mut self, group: GroupId, boards: &[tessellate_wire::BoardKey]) -> Option<bool>;
+    /// Whether relays have just shown that the purge erases nothing which should stay. If that is not known yet, the
+    /// host finds out, and [`super::Membership::resume_wishes`] follows.
+    fn may_purge(&mut self, group: GroupId, purge: super::Purge) -> Option<Result<(), super::Refused>>;
     /// A certified epoch shows all the boards that have moved.
     fn note_moves(&mut self, group: GroupId, moves: &tessellate_group::Moves);
 

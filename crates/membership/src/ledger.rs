@@ -60,6 +60,10 @@ pub enum Asked {
         to: GroupId,
     },
     DeleteAccount,
+    /// The whole of detaching a board, or of bringing over what its old copy has got since.
+    DetachBoard {
+        board: tessellate_wire::BoardKey,
+    },
 }
 
 impl ChangeInfo {

@@ -23,8 +23,8 @@ pub(super) const LEAVE_LAPSED: &str =
     "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
 pub(super) const BOARDS_CLOSED: &str =
     "the user is added, but can read no board until another admin is online";
-pub(super) const BROUGHT_BACK: &str =
-    "a board was brought back from the trash before its purge could be made, so ask again for the rest";
+const BROUGHT_BACK: &str = "a board was brought back from the trash before its purge could be made";
+const LEFT_BEHIND: &str = "has yet to arrive whole in its own group";
 pub(super) const NO_OFFBOARDING: &str = "the device has no record of an offboarding with that id";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
@@ -46,6 +46,15 @@ pub(super) const REVOKED_SINCE: &str = "has been revoked since the group was mad
 pub struct Refused(pub String);
 
 impl Refused {
+    pub fn brought_back() -> Refused {
+        Refused(format!("{BROUGHT_BACK}, so put it there again or ask for the rest"))
+    }
+
+    /// For the purge of a board that has moved or is moving.
+    pub fn left_behind(board: tessellate_wire::BoardId, why: impl std::fmt::Display) -> Refused {
+        Refused(format!("board {board} {LEFT_BEHIND}, so nothing was purged: {why}"))
+    }
+
     /// Whether the change holds in its space, and has failed only in a detached board that follows that.
     pub fn is_from_follower(&self) -> bool {
         self.0.starts_with(NOT_FOLLOWED)
@@ -60,6 +69,9 @@ impl Refused {
             (LINK_IS_OLDER, Code::Superseded),
             (LEAVE_LAPSED, Code::Superseded),
             (BROUGHT_BACK, Code::Superseded),
+            (LEFT_BEHIND, Code::Moved),
+            ("the board has moved to", Code::Moved),
+            ("the board has been purged", Code::Purged),
             (NOT_KEPT, Code::Superseded),
             (KEY_UNSEATED, Code::AwaitsMember),
             (BOARDS_CLOSED, Code::AwaitsMember),

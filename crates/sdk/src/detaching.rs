@@ -13,10 +13,9 @@ impl Group {
     }
 
     /// Waits until the device has finished detaching boards of this group, and has taken its own last edits of those
-    /// that have moved to their new groups.
+    /// that have moved to their new groups. That needs a majority, so it does not wait while the device is cut off.
     pub async fn flush_moves(&self) -> Result<()> {
-        let has_ended = |device: &crate::shared::Core| device.moving_boards().all(|id| id.group != self.id);
-        self.client.shared.wait_for(|state| Ok(has_ended(&state.device).then_some(()))).await
+        self.client.shared.wait_for(|state| Ok((!state.device.is_moving_in(self.id)).then_some(()))).await
     }
 }
 

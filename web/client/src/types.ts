@@ -192,6 +192,7 @@ export type Asked =
   | { type: 'createInvite'; invite: string; role: Role; validForSeconds: number }
   | { type: 'purge'; count: number }
   | { type: 'detach'; to: BoardId }
+  | { type: 'detachBoard'; board: BoardId }
   | { type: 'revokeInvite'; invite: string }
   | { type: 'revokeDevice'; device: DeviceId };
 

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tessellate_device::Code;
 use tessellate_device::membership::{self, Change, ChangeId, ChangeInfo};
-use tessellate_wire::{DeviceId, GroupId, UserId};
+use tessellate_wire::{BoardId, DeviceId, GroupId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::views::{self, Role};
@@ -46,6 +46,7 @@ enum Asked<'a> {
     RevokeDevice { device: DeviceId },
     Purge { count: usize },
     Detach { to: tessellate_wire::GroupId },
+    DetachBoard { board: BoardId },
     Unknown,
 }
 
@@ -82,7 +83,7 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
         View {
             id: info.id.0 as f64,
             board: info.group,
-            asked: Asked::from(&info.asked),
+            asked: Asked::from(info),
             asked_at: info.asked_unix_s as f64 * 1e3,
             state,
             refusal: refusal.map(|why| why.0.as_str()),
@@ -92,9 +93,12 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
     }
 }
 
-impl<'a> From<&'a membership::Asked> for Asked<'a> {
-    fn from(asked: &'a membership::Asked) -> Asked<'a> {
-        match *asked {
+impl<'a> From<&'a ChangeInfo> for Asked<'a> {
+    fn from(info: &'a ChangeInfo) -> Asked<'a> {
+        match info.asked {
+            membership::Asked::DetachBoard { board: key } => {
+                info.group.map_or(Asked::Unknown, |group| Asked::DetachBoard { board: BoardId { group, key } })
+            }
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
             membership::Asked::DeleteAccount => Asked::DeleteAccount,

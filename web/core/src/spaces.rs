@@ -107,8 +107,7 @@ impl Core {
 
     #[wasm_bindgen(js_name = isMovingIn)]
     pub fn is_moving_in(&self, group: &str) -> Result<bool> {
-        let group: GroupId = group.parse()?;
-        Ok(self.device.moving_boards().any(|board| board.group == group))
+        Ok(self.device.is_moving_in(group.parse()?))
     }
 
     #[wasm_bindgen(js_name = keepCurrent)]

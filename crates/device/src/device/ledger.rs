@@ -57,6 +57,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.owes_titles(id) {
             work.unsaved += std::mem::take(&mut work.refused);
         }
+        work.unsaved += self.core.context.trash.count_untrashing(id);
         if work.unsaved_work() > 0 && self.is_uninvited(id) {
             work.refused_attachments += std::mem::take(&mut work.unsaved_attachments);
             work.refused += std::mem::take(&mut work.unsaved);
@@ -68,7 +69,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn ledger_boards(&self) -> impl Iterator<Item = BoardId> {
         let outside_outbox = self.drafts.boards().chain(self.postponed_counts.keys().copied());
         let set_aside = self.outbox.boards_with_refused_work().chain(self.checks.doubted_boards());
-        self.outbox.boards().chain(outside_outbox).chain(set_aside)
+        self.outbox.boards().chain(outside_outbox).chain(set_aside).chain(self.core.context.trash.indexes())
     }
 
     /// Call it when work may have entered or left. A change that gives up writing goes ahead once none waits.

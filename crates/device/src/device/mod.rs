@@ -236,7 +236,7 @@ impl<S: Store, D: Document> Device<S, D> {
             shared_spaces: Default::default(),
             embargoes: Default::default(),
             purged: Default::default(),
-            trash_checks: Default::default(),
+            trash: Default::default(),
             preloaded: None,
             moves: Default::default(),
             differing_folds: 0,
@@ -268,6 +268,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         context.purged = crate::purged::Purged::load(&context.rows);
         context.moves = crate::moves::Moves::load(&context.rows);
+        context.trash = crate::trash::Trash::load(&context.rows);
         context.wake_for_renewals();
         context.embargoes = Embargoes::load(&context.rows);
         context.wake_for_embargoes();

@@ -182,7 +182,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.attended.push(topic);
             has_worked = true;
         }
-        has_worked |= self.tend_moves() | self.tend_trash_checks();
+        has_worked |= self.tend_moves() | self.tend_trash();
         let context = &mut self.core.context;
         while let Some((_, request)) =
             context.held.pop_front_if(|(ticket, _)| context.rows.is_durable(*ticket))

@@ -45,6 +45,10 @@ pub(super) fn is_ending(note: &BlobId) -> bool {
 }
 
 fn deletion_of(version: VersionId) -> BlobId {
-    let Hash(hash) = Hash::of("tessellate deleted version", &version);
+    empty_note(Hash::of("tessellate deleted version", &version))
+}
+
+/// An id that no release takes for an attachment's.
+pub(super) fn empty_note(Hash(hash): Hash) -> BlobId {
     BlobId::Short([&DELETED, &hash[..8]].concat().try_into().expect("16 bytes"))
 }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::hold::Hold;
 use tessellate_wire::{BlobId, Set, UserId, byte_string};
 
+pub use self::moving::Luggage;
 pub use self::notes::Holding;
 use super::BadUpdate;
 use super::reader::{CATALOGUE_MARK, Piece, Reader};

@@ -8,7 +8,7 @@ use super::nudge::Nudge;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::changes::Part;
-use crate::refused::{BROUGHT_BACK, HAS_PUBLISHED};
+use crate::refused::HAS_PUBLISHED;
 use crate::rows::Table;
 use crate::{ChangeId, OwedLifts, Refused};
 
@@ -234,11 +234,9 @@ impl Group {
                 return Ok(None);
             }
             Wish { goal: Goal::Act(action), .. } if self.is_too_old_for(action) => return Ok(None),
-            Wish { goal: Goal::Act(purge), trashed, .. } if !trashed.is_empty() => {
-                return match context.host.are_in_trash(group, trashed) {
-                    Some(false) => Err(Refused(BROUGHT_BACK.into())),
-                    are_there => Ok(are_there.map(|_| purge.clone())),
-                };
+            Wish { goal: Goal::Act(action @ Action::Purge(boards)), trashed, .. } => {
+                let purge = crate::Purge { boards: boards.clone(), trashed: trashed.clone() };
+                return Ok(context.host.may_purge(group, purge).transpose()?.map(|()| action.clone()));
             }
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {

@@ -98,6 +98,7 @@ fn describe(asked: &Asked) -> String {
         Asked::LinkDevice => "device link".into(),
         Asked::RenameDevice => "device rename".into(),
         Asked::Detach { to } => format!("board detach, to {to}"),
+        Asked::DetachBoard { board } => format!("board detach, of {board}"),
         Asked::PurgeBoards { count } => format!("board purge, of {count}"),
         Asked::DeleteAccount => "account delete".into(),
         Asked::Join => "invite join".into(),

@@ -70,6 +70,8 @@ fn a_purge_that_is_repeated_after_a_timeout_spares_a_board_that_was_brought_back
         alice.ok(&["sync"]);
         assert_eq!(bob.board(&board), json!({ "a": "1" }));
     }
+    alice.refused(&["board", "purge", &board], "brought back");
+    alice.ok(&["board", "trash", &board]);
     alice.ok(&["board", "purge", &board]);
     bob.refused(&["board", "show", &board], "purged");
 }

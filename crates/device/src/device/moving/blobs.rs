@@ -1,7 +1,4 @@
 //! Bringing over the versions and attachments that a moved board lacks, under the ids that they had.
-//!
-//! The new board's catalogue names a blob in the turn in which it enters the outbox, so that is all the progress that
-//! has to be stored.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +8,10 @@ use tessellate_wire::{BlobId, BoardId, Time, Topic};
 use super::{Device, Stage, Step};
 use crate::blob::{self, Availability};
 use crate::device::versions::VersionToCopy;
+use crate::document::Luggage;
 use crate::rows::Table;
 use crate::timers::TRY_AGAIN_AFTER;
-use crate::{Document, Error, Store, VersionError};
+use crate::{Document, Error, Store};
 
 const DOWNLOADS_AT_ONCE: usize = 8;
 /// About 3 MB, which is all of an attachment that is in memory.
@@ -25,6 +23,17 @@ pub(crate) enum Item {
 }
 
 impl Item {
+    pub(super) fn attachment(blob: BlobId) -> Item {
+        Item::Attachment { blob, copied_chunks: 0, resumes_at: Time(0) }
+    }
+
+    pub(super) fn luggage(&self) -> Luggage {
+        match self {
+            Item::Version(version) => Luggage::Version(version.entry.id),
+            Item::Attachment { blob, .. } => Luggage::Attachment(*blob),
+        }
+    }
+
     fn blob(&self) -> BlobId {
         match self {
             Item::Version(version) => version.blob,
@@ -34,45 +43,15 @@ impl Item {
 }
 
 impl<S: Store, D: Document> Device<S, D> {
-    /// Versions come first, or a snapshot would forget the removed attachments that they hold.
-    pub(super) fn blobs_to_copy(
-        &mut self,
-        pair: [BoardId; 2],
-        is_first: bool,
-    ) -> Result<VecDeque<Item>, Error> {
-        let ([old, new], versions) = (pair, self.versions_to_copy(pair, is_first)?);
-        if versions.iter().any(|version| self.was_refused(version)) {
-            return Err(VersionError::Refused.into());
-        }
-        let (mut items, known) =
-            (VecDeque::from_iter(versions.into_iter().map(Item::Version)), self.catalogue(new));
-        for (blob, is_removed) in self.catalogue(old).attachments_beyond(&known) {
-            let is_wanted = match is_removed {
-                true => is_first && self.is_in_version(old, blob),
-                false => !self.boards[&old].has_released(blob),
-            };
-            if is_wanted && !self.boards[&new].has_released(blob) {
-                items.push_back(Item::Attachment { blob, copied_chunks: 0, resumes_at: Time(0) });
-            }
-        }
-        // An earlier pass has uploaded these for the versions that hold them. Guests must not get them.
-        for blob in known.removed_attachments().into_iter().filter(|_| is_first) {
-            if !self.boards[&new].has_released(blob) && self.work_on(new).unsaved_attachments == 0 {
-                self.release_blob(new, blob);
-            }
-        }
-        Ok(items)
-    }
-
-    /// Also returns whether it has begun an upload.
+    /// Adds those whose upload it has begun to `sent`.
     pub(super) fn copy_blobs(
         &mut self,
         [old, new]: [BoardId; 2],
         items: &mut VecDeque<Item>,
-    ) -> Result<(Step, bool), Error> {
-        let mut has_copied = false;
+        sent: &mut Vec<Luggage>,
+    ) -> Result<Step, Error> {
         while let Some(item) = items.front() {
-            let topic = Topic::Blob(old, item.blob());
+            let (topic, luggage) = (Topic::Blob(old, item.blob()), item.luggage());
             items.iter().take(DOWNLOADS_AT_ONCE).for_each(|item| self.fetch(Topic::Blob(old, item.blob())));
             let context = &mut self.core.context;
             if !blob::is_stored(&context.rows, topic) {
@@ -81,27 +60,27 @@ impl<S: Store, D: Document> Device<S, D> {
                     Some(absence) if absence.is_witnessed() => _ = items.pop_front(),
                     Some(_) => {
                         context.agenda.wake(Topic::Board(old), context.now() + TRY_AGAIN_AFTER);
-                        return Ok((Step::Wait, has_copied));
+                        return Ok(Step::Wait);
                     }
-                    None => return Ok((Step::Wait, has_copied)),
+                    None => return Ok(Step::Wait),
                 }
                 continue;
             }
             if let Some(Item::Attachment { blob, copied_chunks, resumes_at }) = items.front_mut() {
                 if !self.copy_attachment([old, new], *blob, copied_chunks, resumes_at)? {
-                    return Ok((Step::Wait, has_copied));
+                    return Ok(Step::Wait);
                 }
                 items.pop_front();
             } else {
                 let Availability::Stored(content) = blob::request(context, topic) else {
-                    return Ok((Step::Wait, has_copied));
+                    return Ok(Step::Wait);
                 };
                 let Some(Item::Version(version)) = items.pop_front() else {
                     unreachable!("it is no attachment")
                 };
                 self.copy_version(new, version, content);
             }
-            has_copied = true;
+            sent.push(luggage);
             // The device needs no second copy of what it has only fetched for this.
             let rows = &mut self.core.context.rows;
             let has_row = |table: Table| rows.get_bytes(&table.of_topic(topic)).is_some();
@@ -109,7 +88,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 blob::delete(rows, topic);
             }
         }
-        Ok((Step::To(Stage::Saving), has_copied))
+        Ok(Step::To(Stage::Saving))
     }
 
     fn fetch(&mut self, topic: Topic) {
@@ -128,7 +107,9 @@ impl<S: Store, D: Document> Device<S, D> {
         resumes_at: &mut Time,
     ) -> Result<bool, Error> {
         let (context, from, to) = (&mut self.core.context, Topic::Blob(old, blob), Topic::Blob(new, blob));
-        if !context.is_due(Topic::Board(old), *resumes_at) {
+        if self.outbox.is_uploading(new, blob) {
+            return Ok(true);
+        } else if !context.is_due(Topic::Board(old), *resumes_at) {
             return Ok(false);
         }
         let (next_turn, rows) = (context.now() + Duration::from_millis(1), &mut context.rows);

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use tessellate_wire::{BoardId, GroupId, UserId};
 
+use super::left_behind::closed_versions;
 use super::{Device, Stage, Step};
+use crate::context::Core;
 use crate::device::spaces::is_listable;
-use crate::membership::{self, Change, Role};
+use crate::membership::{self, Change, Refused, Role};
 use crate::moves::{Detaching, Job};
 use crate::{Code, Document, Error, Store};
 
@@ -41,11 +43,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 Some(Detaching { inherit, ..Detaching::default() })
             }
         };
-        let context = &mut self.core.context;
-        context.moves.failures.remove(&id);
-        let job = context.moves.jobs.entry(id).or_default();
-        (job.is_asked_for, job.needs_another_pass) = (true, true);
-        job.detaching = detaching.or(job.detaching.take());
+        self.ask_for_last_pass(id);
+        let Core { membership, context, .. } = &mut self.core;
+        let listed = context.moves.jobs[&id].change;
+        let change = listed.unwrap_or_else(|| membership.list_move(context, id));
+        let job = context.moves.jobs.get_mut(&id).expect("it has just been asked for");
+        (job.change, job.detaching) = (Some(change), detaching.or(job.detaching.take()));
         job.store(&mut context.rows, id);
         context.rows.ticket();
         Ok(())
@@ -64,16 +67,10 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Looks at what has come of its changes. `None` if the pass can go on.
     pub(super) fn review_detaching(&mut self, old: BoardId, job: &mut Job) -> Result<Option<Step>, Error> {
         let Some(detaching) = &mut job.detaching else { return Ok(None) };
-        let (membership, context) = (&mut self.core.membership, &mut self.core.context);
-        // A change that is no longer listed has ended long ago, and the rosters show how.
-        let outcomes = detaching.awaited.iter().filter_map(|id| membership.change_info(*id));
-        let Some(outcomes) = outcomes.map(|info| info.outcome.clone()).collect::<Option<Vec<_>>>() else {
-            return Ok(Some(Step::Wait));
-        };
         let has_changed = !detaching.awaited.is_empty();
-        // The call reports a refusal, or tries again.
-        detaching.awaited.drain(..).for_each(|change| membership.dismiss_change(context, change));
-        let refusal = outcomes.into_iter().filter_map(Result::err).find(|why| why.code() != Code::Superseded);
+        let Some(refusals) = self.take_refusals(detaching) else { return Ok(Some(Step::Wait)) };
+        let refusal = refusals.into_iter().find(|why| why.code() != Code::Superseded);
+        let context = &mut self.core.context;
         match (context.moves.of(old), refusal) {
             (Some(moved), _) if Some(moved.to) == detaching.to => job.detaching = None,
             (Some(moved), _) => return Err(Error::Moved(moved.to)),
@@ -85,13 +82,25 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(Some(Step::To(Stage::Start)))
     }
 
+    /// `None` until its changes have ended. The call reports a refusal or tries again, so none stays listed.
+    pub(super) fn take_refusals(&mut self, detaching: &mut Detaching) -> Option<Vec<Refused>> {
+        let Core { membership, context, .. } = &mut self.core;
+        // A change that is no longer listed has ended long ago, and the rosters show how.
+        let outcomes = detaching.awaited.iter().filter_map(|id| membership.change_info(*id));
+        let outcomes = outcomes.map(|info| info.outcome.clone()).collect::<Option<Vec<_>>>()?;
+        detaching.awaited.drain(..).for_each(|change| membership.dismiss_change(context, change));
+        Some(outcomes.into_iter().filter_map(Result::err).collect())
+    }
+
     /// Call it when the old board is synced. Returns whether it has asked for changes.
     pub(super) fn prepare_group(&mut self, old: BoardId, job: &mut Job) -> Result<bool, Error> {
         let Some(detaching) = &mut job.detaching else { return Ok(false) };
         if !self.is_admin_of(old.group) {
             return Err(Error::NotAdmin);
-        } else if self.boards[&old].state().is_some_and(|state| state.has_subdocuments()) {
+        } else if self.boards[&old].state().is_some_and(|state| !state.subdocuments().is_empty()) {
             return Err(invalid("a board with subdocuments cannot be detached"));
+        } else if detaching.to.is_none() && self.has_closed_versions(old) {
+            return Err(closed_versions());
         }
         let changes = match detaching.to {
             // It comes first, so that every Welcome says so.
@@ -123,10 +132,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some((to, detaching)) = job.detaching.as_mut().and_then(|it| Some((it.to?, it))) else {
             return Ok(Step::End);
         };
-        if self.work_on(to.first_board()).has_refused_work() {
-            return Err(Error::HoldsWork);
-        } else if self.wanted_members(old.group, detaching.inherit) != detaching.members
-            || self.lacks_owner(old, to)
+        if self.wanted_members(old.group, detaching.inherit) != detaching.members || self.lacks_owner(old, to)
         {
             return Ok(Step::To(Stage::Start));
         }
@@ -138,14 +144,6 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(Step::To(Stage::Start))
     }
 
-    /// Deletes the new group, unless the device is out of the space and so cannot tell that nothing names it.
-    pub(super) fn give_up_detaching(&mut self, old: BoardId, detaching: &Detaching) {
-        if let Some(to) = detaching.to.filter(|_| self.core.epoch(old.group).is_some()) {
-            // It fails if the group was never made.
-            _ = self.core.membership.change(&mut self.core.context, to, Change::Delete);
-        }
-    }
-
     /// Those that give the new group the members and the owner that it should have.
     fn changes_for(&mut self, old: BoardId, to: GroupId, detaching: &mut Detaching) -> Vec<Change> {
         let (wanted, own) = (self.wanted_members(old.group, detaching.inherit), self.user());
@@ -155,8 +153,16 @@ impl<S: Store, D: Document> Device<S, D> {
             None => Some(Change::Remove { user }),
             Some(wanted) => (wanted != role).then_some(Change::SetRole { user, role: *wanted }),
         }));
+        if held.len() > detaching.most_members {
+            (detaching.most_members, detaching.attempts) = (held.len(), 0);
+        }
+        // A version is for those who have joined by its epoch, so members come in the order of what they may see.
+        let closed = self.count_closed_versions(old);
+        let rank = |user: &UserId| closed.get(user).copied().unwrap_or(usize::MAX);
+        let next = wanted.keys().filter(|user| !held.contains_key(user)).map(rank).min();
         for role in [Role::Viewer, Role::Editor, Role::Admin] {
-            let lacking = wanted.iter().filter(|(user, it)| **it == role && !held.contains_key(user));
+            let lacking = (wanted.iter())
+                .filter(|(user, it)| **it == role && !held.contains_key(user) && Some(rank(user)) == next);
             let users = Vec::from_iter(lacking.map(|(user, _)| *user));
             changes.extend((!users.is_empty()).then_some(Change::Add { users, role }));
         }
@@ -185,7 +191,7 @@ impl<S: Store, D: Document> Device<S, D> {
 }
 
 impl Detaching {
-    fn count_attempt(&mut self) -> Result<(), Error> {
+    pub(super) fn count_attempt(&mut self) -> Result<(), Error> {
         self.attempts += 1;
         match self.attempts {
             ..=MAX_ATTEMPTS => Ok(()),
@@ -194,6 +200,6 @@ impl Detaching {
     }
 }
 
-fn invalid(reason: &str) -> Error {
+pub(super) fn invalid(reason: &str) -> Error {
     membership::Error::Invalid(reason.into()).into()
 }

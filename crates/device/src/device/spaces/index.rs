@@ -115,16 +115,17 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.relisted.insert(group);
     }
 
-    /// No app has a document from which to make those again.
+    /// Whether the device has yet to make edits of an index. No app has a document from which to make refused ones again.
     pub(in crate::device) fn owes_titles(&self, id: BoardId) -> bool {
         id.key == BoardKey::INDEX
-            && self.outbox.refused_edits(id) > 0
+            && (self.outbox.refused_edits(id) > 0 || self.core.context.trash.count_untrashing(id) > 0)
             && self.core.standing(id.group) == Standing::Writer
     }
 
     /// Gives each refused title again under its own date, unless the synced index has a later one.
     pub(in crate::device) fn give_refused_titles(&mut self, id: BoardId) {
         let index = self.boards.get(&id).filter(|index| self.owes_titles(id) && index.is_synced());
+        let index = index.filter(|_| self.outbox.refused_edits(id) > 0);
         let Some(state) = index.and_then(|index| index.state()) else { return };
         let (mut titles, mut updates) = (state.titles(), Vec::new());
         for (key, refused) in self.refused_titles(id.group) {

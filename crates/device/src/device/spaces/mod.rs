@@ -5,6 +5,7 @@
 mod checks;
 mod index;
 mod list;
+mod purge_check;
 mod sharing;
 mod spelling;
 mod trash;

@@ -1,19 +1,21 @@
-//! The trash, which is a mark in a group's index, and asking for a purge.
+//! The trash, which is a mark in a group's index.
 
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use tessellate_group::can_be_purged;
-use tessellate_wire::{BoardId, BoardKey, GroupId, Set};
+use tessellate_wire::{BoardId, BoardKey, GroupId, Set, Topic};
 
-use super::index::{NOT_LOADED, invalid, is_listable};
+use super::index::{invalid, is_listable};
 use super::{BoardInfo, Device};
+use crate::context::Standing;
 use crate::document::Title;
-use crate::membership::ChangeId;
-use crate::purged::TrashCheck;
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
-use crate::{Document, EditId, Error, Store};
+use crate::trash::Reminder;
+use crate::{Connectivity, Document, EditId, Error, Store};
+
+/// A mark that is dated so soon after a call may have been made before it.
+const CLOCKS_DIFFER_S: u64 = 60;
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Those that [`Device::boards`] leaves out, since they are in the trash.
@@ -21,7 +23,8 @@ impl<S: Store, D: Document> Device<S, D> {
         self.all_boards(group).into_iter().filter(|info| info.trashed_unix_s.is_some()).collect()
     }
 
-    /// Puts a further board in the trash, or takes it out. Only the list changes. `None` if that takes no edit.
+    /// Puts a further board in the trash, or takes it out. Only the list changes. `None` if that takes no edit now.
+    /// Unless the list is synced, taking it out counts as unsaved work until the device has looked for unread marks.
     pub fn set_trashed(&mut self, id: BoardId, is_trashed: bool) -> Result<Option<EditId>, Error> {
         self.check_writable(id)?;
         if !is_listable(id.key) {
@@ -35,66 +38,71 @@ impl<S: Store, D: Document> Device<S, D> {
         self.check_known(id)?;
         let context = &mut self.core.context;
         let (client, today) = (context.rng.random(), context.calendar.best_guess());
-        self.edit_index(id, |writer, index, title| match is_trashed {
+        let edit = self.edit_index(id, |writer, index, title| match is_trashed {
             true => Some(writer.trash(index, client, (id.key, title), today)),
             false => title.untrash(),
-        })
-    }
-
-    /// For an admin. Ends further boards for good, in the trash or not. Those that are purged already are passed over.
-    /// The change is refused if one that is in the trash now has been brought back before the request can leave.
-    pub fn purge_boards(&mut self, group: GroupId, keys: &[BoardKey]) -> Result<ChangeId, Error> {
-        self.check_writable(group.index())?;
-        if !self.may_ask_as_admin(group) {
-            return Err(Error::NotAdmin);
-        } else if !keys.iter().copied().all(can_be_purged) {
-            return Err(invalid("a group's first board cannot be purged; delete the group instead".into()));
-        }
-        let mut keys = BTreeSet::from_iter(keys.iter().copied());
-        keys.retain(|key| !self.is_purged(BoardId { group, key: *key }));
-        keys.iter().try_for_each(|key| self.check_known(BoardId { group, key: *key }))?;
-        let trash = self.trash(group).ok_or_else(|| invalid(NOT_LOADED.into()))?;
-        let trashed = Vec::from_iter(keys.iter().copied().filter(|key| trash.contains(key)));
-        Ok(self.core.membership.purge_boards(
-            &mut self.core.context,
-            group,
-            &Vec::from_iter(keys),
-            &trashed,
-        )?)
+        })?;
+        let is_whole = is_trashed || edit.is_some() && self.has_answered_syncs(id.group.index());
+        let context = &mut self.core.context;
+        context.trash.remind(
+            &mut context.rows,
+            id,
+            (!is_whole).then_some(Reminder::Untrash { unix_s: today }),
+        );
+        context.trash.syncing.retain(|group| is_whole || *group != id.group);
+        context.rows.ticket();
+        self.review_ledger(id.group.index());
+        Ok(edit)
     }
 
     /// Returns whether there was anything to do.
-    pub(in crate::device) fn tend_trash_checks(&mut self) -> bool {
-        let mut has_worked = false;
-        for (group, check) in std::mem::take(&mut self.core.context.trash_checks) {
-            let (index, at) = (group.index(), self.core.context.now());
-            let next = match check {
-                _ if !self.is_admin_of(group) => continue,
-                TrashCheck::Due if self.follow_list(group) => {
-                    self.sync_board(index);
-                    Some(TrashCheck::Syncing)
-                }
-                TrashCheck::Syncing if !self.boards.contains_key(&index) => Some(TrashCheck::Due),
-                TrashCheck::Syncing if self.has_answered_syncs(index) => {
-                    self.core.membership.resume_wishes(group);
-                    self.forget_titles(group);
-                    self.trash(group).map(|trashed| TrashCheck::Read { at, trashed })
-                }
-                _ => None,
-            };
-            has_worked |= next.is_some();
-            self.core.context.trash_checks.insert(group, next.unwrap_or(check));
-        }
-        has_worked
+    pub(in crate::device) fn tend_trash(&mut self) -> bool {
+        let groups = BTreeSet::from_iter(self.core.context.trash.untrashing.keys().map(|id| id.group));
+        let has_worked = groups.into_iter().fold(false, |has, group| self.finish_untrashing(group) | has);
+        self.tend_purge_checks() | has_worked
     }
 
-    fn has_answered_syncs(&self, id: BoardId) -> bool {
+    /// Deletes the marks that were there at the call, once the device has read them.
+    fn finish_untrashing(&mut self, group: GroupId) -> bool {
+        let (index, standing) = (group.index(), self.core.standing(group));
+        let may_write = matches!(standing, Standing::Creator | Standing::Writer);
+        if standing == Standing::Unknown || may_write && !self.follow_list(group) {
+            return false;
+        } else if may_write && !self.core.context.trash.syncing.contains(&group) {
+            self.core.context.trash.syncing.push(group);
+            self.sync_board(index);
+            return true;
+        }
+        let is_cut_off = matches!(self.connectivity(), Connectivity::CutOff { .. });
+        if may_write
+            && !(self.has_answered_syncs(index) || is_cut_off && self.boards[&index].has_all_in_reach())
+        {
+            return false;
+        }
+        self.forget_titles(group);
+        let due = self.core.context.trash.untrashing.range(group.boards());
+        for (id, asked) in Vec::from_iter(due.map(|(id, asked)| (*id, *asked))) {
+            if self.check_writable(id).is_ok() {
+                let was_there =
+                    |title: &Title| title.trashed_unix_s.is_some_and(|it| it <= asked + CLOCKS_DIFFER_S);
+                _ = self.edit_index(id, |_, _, title| was_there(title).then(|| title.untrash())?);
+            }
+            let context = &mut self.core.context;
+            context.trash.remind(&mut context.rows, id, None);
+        }
+        self.core.context.trash.syncing.retain(|it| *it != group);
+        self.core.context.agenda.touch(Topic::Board(index));
+        self.review_ledger(index);
+        true
+    }
+
+    pub(in crate::device) fn has_answered_syncs(&self, id: BoardId) -> bool {
         let status = self.boards.get(&id).map(|board| board.status(Default::default()));
         status.is_some_and(|it| it.is_synced && it.syncs_ended == it.syncs_asked)
     }
 
     /// The boards that the index marks. `None` while the store loads that.
-    fn trash(&mut self, group: GroupId) -> Option<Set<BoardKey>> {
+    pub(super) fn trash(&mut self, group: GroupId) -> Option<Set<BoardKey>> {
         let trashed = self.titles(group)?.iter().filter(|(_, title)| title.trashed_unix_s.is_some());
         Some(trashed.map(|(key, _)| *key).collect())
     }
@@ -136,7 +144,7 @@ impl<S: Store, D: Document> Device<S, D> {
         id.is_first() || is_titled || self.is_purged(id) || is_listed() || !is_untouched(rows, id)
     }
 
-    fn check_known(&mut self, id: BoardId) -> Result<(), Error> {
+    pub(super) fn check_known(&mut self, id: BoardId) -> Result<(), Error> {
         if self.knows_board(id) { Ok(()) } else { Err(Error::NoSuchBoard) }
     }
 }

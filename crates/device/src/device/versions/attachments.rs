@@ -34,7 +34,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.check_writable(id).is_ok() && hold.is_some_and(|hold| hold.epoch >= self.own_joining(id))
     }
 
-    pub(super) fn restore_attachments(&mut self, id: BoardId, blobs: &[BlobId]) {
+    pub(in crate::device) fn restore_attachments(&mut self, id: BoardId, blobs: &[BlobId]) {
         // The board as it was before the restore does not hold them.
         self.make_version_if_due(id);
         self.disclose_attachments(id, blobs, u64::MAX);

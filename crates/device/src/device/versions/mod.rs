@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tessellate_wire::{BlobId, BoardId, Topic, UserId};
 
-pub(crate) use self::copying::VersionToCopy;
+pub(crate) use self::copying::{VersionToCopy, VersionsLeft};
 use super::Device;
 use crate::blob::{self, Availability};
 use crate::board::Board;
@@ -134,7 +134,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn listed_versions(&mut self, id: BoardId) -> Result<Vec<(BlobId, Entry)>, Error> {
         self.check_writable(id)?;
-        let (joined, catalogue) = (self.own_joining(id), self.catalogue(id));
+        let joined = self.own_joining(id);
+        Ok(self.versions_since(id, joined))
+    }
+
+    /// Those that a user may see who has joined in this epoch.
+    fn versions_since(&self, id: BoardId, joined: u64) -> Vec<(BlobId, Entry)> {
+        let catalogue = self.catalogue(id);
         let date = self.core.context.calendar.date();
         let surplus = date.map(|date| automatic::surplus(&catalogue, date)).unwrap_or_default();
         let has_ended = |blob, entry: &Entry| surplus.contains(blob) || catalogue.has_deleted(entry.id);
@@ -144,7 +150,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let by_id: BTreeMap<_, _> = open.map(|(blob, entry)| (entry.id, (*blob, entry.clone()))).collect();
         let mut listed = Vec::from_iter(by_id.into_values());
         listed.sort_by_key(|(_, entry)| (entry.unix_s, entry.tick));
-        Ok(listed)
+        listed
     }
 
     fn find_version(&mut self, id: BoardId, version: VersionId) -> Result<(BlobId, Entry), Error> {

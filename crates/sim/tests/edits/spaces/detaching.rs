@@ -16,7 +16,7 @@ use crate::{add_member, await_key, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn with_board(seed: u64) -> (World, [Dev; 2], GroupId, BoardId) {
+pub(super) fn with_board(seed: u64) -> (World, [Dev; 2], GroupId, BoardId) {
     let mut world = World::with(Setup::new(seed));
     let ([ann, bob], group) = team(&mut world);
     let board = create_boards(&mut world, ann, group, 1)[0];
@@ -24,37 +24,42 @@ fn with_board(seed: u64) -> (World, [Dev; 2], GroupId, BoardId) {
 }
 
 #[track_caller]
-fn await_end(world: &mut World, admin: Dev, board: BoardId) -> Result<GroupId, Error> {
+pub(super) fn await_end(world: &mut World, admin: Dev, board: BoardId) -> Result<GroupId, Error> {
     world.run_until("the move has ended", |world| world.device(admin).detached_to(board) != Ok(None));
     world.device(admin).detached_to(board).map(Option::unwrap)
 }
 
 #[track_caller]
-fn detach(world: &mut World, admin: Dev, board: BoardId, inherit: Option<Role>) -> GroupId {
+pub(super) fn detach(world: &mut World, admin: Dev, board: BoardId, inherit: Option<Role>) -> GroupId {
     world.detach(admin, board, inherit).unwrap();
     await_end(world, admin, board).unwrap()
 }
 
-fn role_in(world: &mut World, witness: Dev, group: GroupId, device: Dev) -> Option<Role> {
+pub(super) fn role_in(world: &mut World, witness: Dev, group: GroupId, device: Dev) -> Option<Role> {
     let members = world.act(witness, |core| core.with_membership(|groups, host| groups.members(host, group)));
     members.iter().find(|it| it.user == world.user(device)).map(|it| it.role)
 }
 
-fn open_synced(world: &mut World, device: Dev, board: BoardId) {
+pub(super) fn open_synced(world: &mut World, device: Dev, board: BoardId) {
     world.open(device, board);
     world.run_until("it is synced", |world| world.device(device).board_status(board).is_synced);
 }
 
-fn attachment(world: &mut World, device: Dev, board: BoardId, blob: BlobId) -> Result<Vec<u8>, Error> {
+pub(super) fn attachment(
+    world: &mut World,
+    device: Dev,
+    board: BoardId,
+    blob: BlobId,
+) -> Result<Vec<u8>, Error> {
     answer(world, device, |core| core.attachment(board, blob))
 }
 
-fn versions(world: &mut World, device: Dev, board: BoardId) -> Vec<VersionId> {
+pub(super) fn versions(world: &mut World, device: Dev, board: BoardId) -> Vec<VersionId> {
     open_synced(world, device, board);
     world.act(device, |core| core.versions(board)).unwrap().iter().map(|it| it.id).collect()
 }
 
-fn join_by_link(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
+pub(super) fn join_by_link(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
     let ([guest], hour) = (world.add_users(), 60 * MINUTE);
     let made =
         world.act(admin, |core| core.with_membership(|it, host| it.create_invite(host, group, role, hour)));
@@ -64,7 +69,7 @@ fn join_by_link(world: &mut World, admin: Dev, group: GroupId, role: Role) -> De
     guest
 }
 
-fn live_groups(world: &World, device: Dev) -> usize {
+pub(super) fn live_groups(world: &World, device: Dev) -> usize {
     world.device(device).membership().groups().filter(|info| info.status == Status::Member).count()
 }
 

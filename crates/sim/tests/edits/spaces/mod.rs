@@ -2,6 +2,7 @@
 
 mod detaching;
 mod kept_current;
+mod left_behind;
 mod lists;
 mod members;
 mod news;

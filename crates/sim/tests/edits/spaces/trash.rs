@@ -329,7 +329,7 @@ fn a_purge_by_an_admin_who_has_been_demoted_meanwhile_is_refused() {
     let change = world.purge(ann, &[board]).unwrap();
     world.commit(bob, group, Change::SetRole { user: world.user(ann), role: Role::Editor });
     world.heal();
-    assert_eq!(world.await_outcome(ann, change).map_err(|why| why.code()), Err(Code::NotAllowed));
+    assert_eq!(world.await_outcome(ann, change).map_err(|why| why.code()), Err(Code::Superseded));
     assert_eq!(visit(&mut world, bob, board), ["first"]);
 }
 
