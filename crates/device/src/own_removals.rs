@@ -158,6 +158,10 @@ impl<S: Store> Core<S> {
         let delayed = self.context.own_removals.delayed.iter();
         let topics = BTreeSet::from_iter(delayed.flat_map(|group| self.topics_of_removal(*group)));
         let mut earlier = std::mem::take(&mut self.context.own_removals.roll_calls);
+        // A call that has gone with its connection says nothing about the relays.
+        if self.context.link.connectivity() == Connectivity::Offline {
+            earlier.clear();
+        }
         // Most removals have ended by then.
         let due = self.context.now()
             + if is_cut_off(&self.context) { Default::default() } else { FIRST_ROLL_CALL_AFTER };

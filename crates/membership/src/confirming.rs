@@ -78,6 +78,12 @@ impl Confirming {
         self.awaited_in(directory).any(|(own, _)| own.replaces_recovery_key())
     }
 
+    /// The changes that wait for a new recovery key to be confirmed.
+    pub fn replacements(&self, directory: &Directory) -> impl Iterator<Item = ChangeId> {
+        let replaces = |hash| directory.revocation(hash).is_some_and(|(own, _)| own.replaces_recovery_key());
+        self.awaited.iter().filter(move |(hash, _)| replaces(hash)).flat_map(|(_, changes)| changes).copied()
+    }
+
     pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) {
         let hash = revocation.hash();
         let changes = self.awaited.entry(hash).or_default();

@@ -112,7 +112,7 @@ struct Shared {
     events: VecDeque<Event>,
     /// Until then, a Welcome that does not come is no reason to change relay.
     next_move_for_welcome: Time,
-    /// The oldest revocation that the groups have yet to be told of.
+    /// As [`Membership::first_unsent`] found it in this turn.
     first_unsent: Option<ChangeId>,
 }
 
@@ -151,7 +151,12 @@ impl Membership {
             }
         }
         self.devices_at = self.advance_devices(host);
-        self.shared.first_unsent = self.unsent.keys().next().copied();
+        let first_unsent = self.first_unsent();
+        if std::mem::replace(&mut self.shared.first_unsent, first_unsent)
+            .is_some_and(|it| Some(it) != first_unsent)
+        {
+            self.groups.touch_where(Group::has_changes).for_each(drop);
+        }
         self.begin_offboardings(host);
         self.groups.advance(&mut self.shared.with(host));
         while self.advance_followings(host) | self.advance_ending(host) {

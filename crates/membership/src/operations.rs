@@ -117,6 +117,10 @@ impl Membership {
                 return self.pursue(host, group, asked, goals);
             }
             Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
+            // The user's other devices could read it, and the deletion would wait for it.
+            Change::SetTitle { .. } | Change::SetName { .. } if self.ending.is_some() => {
+                return Err(Error::Invalid("this user's account is being deleted".into()));
+            }
             Change::SetTitle { title } => check_title(&title).map(|()| Goal::SetTitle(title))?,
             Change::SetName { name } if name.len() > MAX_NAME_BYTES => {
                 return Err(Error::Invalid(format!("a name may be {MAX_NAME_BYTES} bytes long at most")));

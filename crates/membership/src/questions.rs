@@ -5,8 +5,12 @@ use std::collections::BTreeMap;
 use tessellate_group::{Role, Roster, SeatKind, WriteRight};
 use tessellate_wire::{DeviceId, GroupId, UserId};
 
+use super::account::Account;
 use super::group::Group;
-use super::{Authority, ContentKey, GroupInfo, Host, InviteInfo, MemberInfo, Membership, Shared};
+use super::{
+    Asked, Authority, Change, ChangeId, ContentKey, GroupInfo, Host, InviteInfo, MemberInfo, Membership,
+    Shared,
+};
 
 impl Membership {
     /// A new device reads the invitations to groups that its user left long ago. Each is listed as
@@ -178,13 +182,42 @@ impl Membership {
         })
     }
 
-    /// Whether the device has asked for a removal or a revocation that may yet take the group's newest key from someone.
+    /// Whether the device has asked for a change that may yet take the group's newest key from someone.
     pub fn is_shutting_out(&self, group: GroupId) -> bool {
         self.unsent.values().any(|unsent| !unsent.is_lookup_refused)
+            || self.first_replacement().is_some()
+            || self.ending.is_some() && !self.has_change_behind_edits(group)
             || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), true))
     }
 
-    /// Whether that is so only for revocations, which need the user's directory too.
+    /// The oldest change to the user's devices that is to shut someone out, and that the groups have yet to be told of.
+    pub(super) fn first_unsent(&self) -> Option<ChangeId> {
+        self.unsent.keys().copied().chain(self.first_replacement()).min()
+    }
+
+    /// Of the recovery key. One that waits for a fourth relay is left out, as it is from a sync.
+    fn first_replacement(&self) -> Option<ChangeId> {
+        let Account { confirming, directory, .. } = &self.shared.account;
+        let unsent = self.replacements.keys().copied().filter(|_| !directory.is_voiding());
+        unsent.chain(confirming.replacements(directory).filter(|_| !confirming.is_settled(directory))).min()
+    }
+
+    /// An account's deletion waits for such a change, and so cannot hold the edits back.
+    fn has_change_behind_edits(&self, group: GroupId) -> bool {
+        let mut waiting = self.changes().filter(|it| it.group == Some(group) && it.outcome.is_none());
+        waiting.any(|it| {
+            matches!(
+                it.asked,
+                Asked::CreateGroup
+                    | Asked::CreateInvite { .. }
+                    | Asked::Change(
+                        Change::Add { .. } | Change::SetRole { .. } | Change::SetOwner { .. } | Change::Leave
+                    )
+            )
+        })
+    }
+
+    /// Whether that is so only for changes to the user's devices, which need its directory too.
     pub fn is_only_revoking(&self, group: GroupId) -> bool {
         self.is_shutting_out(group)
             && !self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), false))

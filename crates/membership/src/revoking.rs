@@ -98,10 +98,7 @@ impl Membership {
                     self.send_revocation(host, change, unsent);
                     Part::Done
                 }
-                Some(Err(error)) => {
-                    self.groups.touch_where(Group::has_changes).for_each(drop);
-                    Part::Refused(Refused(error.to_string()))
-                }
+                Some(Err(error)) => Part::Refused(Refused(error.to_string())),
                 None => {
                     self.unsent.insert(change, unsent);
                     continue;

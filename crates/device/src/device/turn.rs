@@ -212,6 +212,10 @@ impl<S: Store, D: Document> Device<S, D> {
             if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
                 self.outbox.end_streams(group);
             }
+            if matches!(event, Epoch { revokes: true, .. }) {
+                // After a power cut the device would seal under the old key again.
+                core.context.sync_rows();
+            }
             for id in
                 boards.into_iter().filter(|_| matches!(event, Joined { .. } | Epoch { revokes: true, .. }))
             {

@@ -82,6 +82,7 @@ mod returning_relays;
 mod sending_once;
 mod settling;
 mod short_visits;
+mod shutting_out;
 mod signing_twice;
 mod slow_repair;
 mod slow_stores;

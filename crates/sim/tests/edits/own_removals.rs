@@ -15,7 +15,7 @@ use crate::cells::{owner, two_cells};
 use crate::{await_key, count_events, cut_from_peers, move_to, request_from, team};
 
 /// What the device sends from now on under a key that the group's present members have.
-fn count_readable(world: &mut World, device: Dev, group: GroupId) -> Rc<Cell<usize>> {
+pub fn count_readable(world: &mut World, device: Dev, group: GroupId) -> Rc<Cell<usize>> {
     let epoch = world.group(device, group).unwrap().epoch;
     let is_readable = move |header: &Header| {
         matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Presence) && header.epoch <= epoch
@@ -29,7 +29,7 @@ fn count_readable(world: &mut World, device: Dev, group: GroupId) -> Rc<Cell<usi
     })
 }
 
-fn write_every_kind(world: &mut World, device: Dev, group: GroupId) {
+pub fn write_every_kind(world: &mut World, device: Dev, group: GroupId) {
     let (first, further) = (group.first_board(), nth_board(group, 1));
     world.set(device, first, "secret", "1");
     world.set(device, first, "paste", &"x".repeat(100_000));
