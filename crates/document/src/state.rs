@@ -336,6 +336,22 @@ impl BoardState {
         if news.is_empty() && news.catalogue.is_empty() { Vec::new() } else { news.encode() }
     }
 
+    /// Whether the board has an item or a deletion of `update` that the board `other` lacks. Both have been read before.
+    pub fn has_more_of(&self, update: &[u8], other: &[u8]) -> bool {
+        let [part, other] = [update, other].map(|it| Union::of([it]).expect("it has been read before"));
+        let inserted = part.ids(Detail::Length).difference(&other.ids(Detail::Length));
+        !inserted.intersection(&self.held).is_empty()
+            || !part.deleted.difference(&other.deleted).intersection(&self.gather(&[]).0.deleted).is_empty()
+    }
+
+    /// An update that has been read before, without the content that the board has deleted since, unless history keeps it.
+    pub fn without_deleted(&self, update: &[u8]) -> Option<Vec<u8>> {
+        let inserted = Union::of([update]).ok()?.ids(Detail::Content);
+        let deleted = self.pruned_with(&[]).deleted.intersection(&inserted);
+        (!deleted.is_empty()).then_some(())?;
+        self.condense(&[update, &Union { deleted, ..Union::default() }.encode()])
+    }
+
     /// Whether the board has all of these updates, but perhaps for the content of what it has as deleted.
     pub fn has_all_but_deleted_content(&self, updates: &[&[u8]]) -> bool {
         if updates.iter().any(|update| !update.is_empty() && !is_readable(update)) {

@@ -31,6 +31,13 @@ impl Unlifted {
     }
 }
 
+impl Refused {
+    /// Whether the user has been added, and can read nothing yet.
+    pub fn leaves_boards_closed(&self) -> bool {
+        self.0.contains(BOARDS_CLOSED)
+    }
+}
+
 impl Membership {
     /// Returns the id of a new wish for it, if the user is a member.
     pub fn take_over_embargo(

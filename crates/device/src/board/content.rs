@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
+use tessellate_wire::record::Kind;
 use tessellate_wire::{BlobId, BoardId, Hash, Map, Set, Time, Topic};
 
 use super::dispute::Dispute;
@@ -25,7 +26,7 @@ use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::rows::Table;
-use crate::sealing::parse_authored;
+use crate::sealing::{edits_of, parse_authored};
 use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, blob, merge_updates};
 
 /// During backfill, updates that would only wait inside the document are gathered up to this much.
@@ -280,6 +281,12 @@ impl<D: Document> Content<D> {
         self.replica.next(&stream_of(edits)) >= edits.sequences().end
     }
 
+    /// Whether witnesses have shown that a majority holds these own edits, or a snapshot has them.
+    pub fn is_held(&self, edits: Edits) -> bool {
+        self.has_noted(&edits)
+            && [edits.first, edits.last()].iter().all(|edit| self.echoes.is_confirmed(*edit))
+    }
+
     /// Goes before [`Content::note_own`], for an edit that may be large.
     pub fn note_own_fragments(&mut self, edit: Option<LargeEdit>) {
         let Some(LargeEdit { name, numbers }) = edit else { return };
@@ -323,8 +330,13 @@ impl<D: Document> Content<D> {
         mut arrivals: Vec<Arrival>,
     ) {
         arrivals.retain(|arrival| {
+            let is_repeat = self.is_repeat(core, arrival);
             self.echoes.handle_arrival(arrival);
-            !(self.kept.relocate(arrival) && self.place_bridged(core, arrival))
+            let was_kept = self.kept.relocate(arrival);
+            if is_repeat && !was_kept {
+                self.residue.add_repeat(&mut core.context, arrival.place);
+            }
+            !(was_kept && self.place_bridged(core, arrival))
         });
         if !self.kept.has_orphans() {
             self.bridged = Map::default();
@@ -336,6 +348,15 @@ impl<D: Document> Content<D> {
             let (sequence, arrival) = self.take(core, accepted);
             self.kept.push(cursor, arrival, sequence);
         }
+    }
+
+    /// Whether the record has an edit that has been read in another.
+    fn is_repeat<S>(&self, core: &Core<S>, arrival: &Arrival) -> bool {
+        let record = parse_authored(&arrival.record).filter(|record| record.header.kind == Kind::Edit);
+        record.and_then(|record| edits_of(&record)).is_some_and(|edits| {
+            edits.first.sequence < self.replica.next(&stream_of(&edits))
+                && (edits.first.author != core.id || self.echoes.has_come_back(edits.first))
+        })
     }
 
     /// What was taken before the removal was known is also shown before it, though it was being gathered.
@@ -460,11 +481,11 @@ impl<D: Document> Content<D> {
             return;
         }
         // A rebuild has forgotten the records that they waited for.
-        if self.premises.has_waiting() && self.interim.is_some() {
-            if core.standing(self.board.group) != Standing::Writer {
-                return;
-            }
-            self.publish_unconfirmed(core, outbox);
+        if self.premises.has_waiting()
+            && self.interim.is_some()
+            && !self.publish_unconfirmed(core, outbox, feed)
+        {
+            return self.premises.hold_back(&mut core.context, outbox, self.board);
         }
         if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.board, &self.kept, feed)
             && core.standing(self.board.group) == Standing::Writer
@@ -758,6 +779,8 @@ impl<D: Document> Content<D> {
     fn publish_once<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
         // Ids do not tell rival copies apart.
         let are_ids_unique = !self.state.has_rivals() && !self.state.may_have_rivals();
+        let update =
+            self.state.without_deleted(&update).filter(|_| are_ids_unique).map_or(update, Bytes::from);
         let news = self.published.take_news(&update).ok().filter(|_| are_ids_unique);
         if let Some(update) = news.map_or(Some(update), |news| news.map(Bytes::from)) {
             core.context.rows.put(published_key(self.board), &self.published);

@@ -13,14 +13,17 @@ use tessellate_wire::record::{Header, Inputs, Kind, SnapshotNotice};
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
 
+use super::content::Content;
 use super::replica::{Accepted, Replica};
 use super::rounds::notice_in;
 use super::snapshot::Snapshot;
+use super::undecided::updates_waiting_in;
 use super::versions::prune_catalogue;
 use crate::context::Core;
 use crate::document::{self, outline};
 use crate::reading::cursor::{Cursor, Relation};
-use crate::{BoardState, Store};
+use crate::reading::witnesses::Witnesses;
+use crate::{BoardState, Store, merge_updates};
 
 pub(super) struct Fold {
     board: BoardId,
@@ -211,6 +214,27 @@ impl Fold {
         }
         let fragments = self.replica.assemblies.all.clone();
         Some(Snapshot { covers: self.covers.clone(), streams, pending, state, retired, fragments })
+    }
+
+    /// Whether its result carries a removed writer's edits unmerged only because their fences lie beyond the prefix.
+    /// It would pass for covering them, and give newcomers all that they have deleted.
+    pub fn is_premature<S: Store, D>(
+        &self,
+        core: &mut Core<S>,
+        result: &Snapshot,
+        content: &Content<D>,
+        cursor: &Cursor,
+        witnesses: &Witnesses,
+    ) -> bool {
+        if self.replica.pending.waiting.is_empty() {
+            return false;
+        } else if content.replica.awaits_evidence(core, cursor, |epoch| witnesses.in_epoch(epoch)) {
+            return true;
+        }
+        let carried = updates_waiting_in(core, self.board, &self.replica).into_iter().flatten();
+        let carried = Vec::from_iter(carried);
+        merge_updates(carried.iter().map(|update| &update[..]))
+            .is_ok_and(|all| content.state.has_more_of(&all, &result.state))
     }
 
     /// A repeat that counts is merged like any record, since which copy is the repeat depends on the order of reading.

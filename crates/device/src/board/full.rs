@@ -144,7 +144,7 @@ impl<D: Document> Full<D> {
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if witnesses.is_synced && self.content.is_complete() {
-            self.content.end_interim(core);
+            self.content.end_interim(core, outbox, feed);
         }
         if feed.is_caught_up() {
             self.content.residue.handle_caught_up(&mut core.context, &self.content.echoes, &feed.cursor);

@@ -15,6 +15,7 @@ use crate::document::add_all;
 use crate::document::shedding::Footprint;
 use crate::membership::Host;
 use crate::outbox::{Outbox, RefusedEdit};
+use crate::reading::feed::Feed;
 use crate::rows::{Rows, Table};
 use crate::sealing::parse_authored;
 use crate::{BoardState, Document, Store, merge_updates};
@@ -106,22 +107,35 @@ impl<D: Document> Board<D> {
     pub fn shows_unconfirmed<S: Store>(&self, rows: &Rows<S>) -> bool {
         rows.get_bytes(&Row::Unconfirmed.key(self.id)).is_some()
     }
-
-    /// Call it before an own edit enters the outbox. It may build on records that the rebuild has forgotten and that
-    /// relays may yet lose, so their updates go ahead of it.
-    pub fn prepare_edit<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        if let Some(full) = self.full.as_mut().filter(|full| full.content.interim.is_some()) {
-            full.content.publish_unconfirmed(core, outbox);
-        }
-    }
 }
 
 impl<D: Document> Content<D> {
-    pub fn publish_unconfirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        if let Some(update) = core.context.rows.get_bytes(&Row::Unconfirmed.key(self.board)) {
-            core.context.rows.delete(Row::Unconfirmed.key(self.board));
-            self.publish(core, outbox, update);
+    /// Whether an own edit may build on records that the rebuild has forgotten, and that relays may yet lose.
+    pub fn has_unconfirmed<S: Store>(&self, rows: &Rows<S>) -> bool {
+        self.interim.is_some() && rows.get_bytes(&Row::Unconfirmed.key(self.board)).is_some()
+    }
+
+    /// Publishes what the new reading lacks of those. Any sooner, it could not tell what has been deleted meanwhile.
+    /// Returns whether that is done.
+    pub fn publish_unconfirmed<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        feed: &Feed,
+    ) -> bool {
+        let (key, may_write) =
+            (Row::Unconfirmed.key(self.board), core.standing(self.board.group) == Standing::Writer);
+        let Some(update) = core.context.rows.get_bytes(&key).filter(|_| may_write) else { return may_write };
+        if !feed.is_caught_up() || !self.is_complete() {
+            return false;
         }
+        core.context.rows.delete(key);
+        self.premises.wait_for_all(&self.kept);
+        let lacked = self.state.lacked_of(&update);
+        if !lacked.is_empty() {
+            self.publish(core, outbox, lacked.into());
+        }
+        true
     }
 
     /// The board that the document shows.
@@ -163,7 +177,14 @@ impl<D: Document> Content<D> {
         interim
     }
 
-    pub fn end_interim<S: Store>(&mut self, core: &mut Core<S>) {
+    pub fn end_interim<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+        if self.premises.has_waiting()
+            && self.has_unconfirmed(&core.context.rows)
+            && core.standing(self.board.group) == Standing::Writer
+            && !self.publish_unconfirmed(core, outbox, feed)
+        {
+            return;
+        }
         if let Some(interim) = self.interim.take() {
             erase(&mut core.context.rows, self.board);
             if !(self.has_shed && interim.encode_with(&[]) == self.state.encode_with(&[])) {

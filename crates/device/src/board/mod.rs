@@ -58,7 +58,7 @@ pub use self::preloading::Preloading;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::renewing::Patience;
-pub(crate) use self::residue::{has_come, has_exposed_residue, has_residue, note_closed_edit};
+pub(crate) use self::residue::{has_come, has_exposed_residue, has_residue, note_closed_edit, own_renewal_s};
 pub(crate) use self::snapshot::{can_present, is_only_being_checked};
 use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
@@ -223,15 +223,19 @@ impl<D: Document> Board<D> {
     }
 
     /// Returns whether relays keep all that has been deleted from a newcomer.
-    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>, patience: Patience) -> bool {
-        let awaits_keys = self.awaits_keys(core);
+    pub fn prepare_share<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        patience: Patience,
+    ) -> bool {
         let Some(full) = &mut self.full else { return true };
-        // The newcomer will not get that key either.
-        if awaits_keys {
-            return full.content.residue.is_empty();
+        let witnesses = &mut self.witnesses;
+        full.renewing.begin_share(&mut core.context, &full.content, witnesses);
+        if witnesses.is_synced && full.renewing.is_reading() && full.is_settled(core, &self.feed, witnesses) {
+            full.renewing.end_reading(&mut core.context, outbox, &mut full.content, &mut full.snapshotting);
         }
-        let (context, witnesses) = (&mut core.context, &mut self.witnesses);
-        full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, patience)
+        full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting, patience)
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
     }
 
@@ -334,6 +338,9 @@ impl<D: Document> Board<D> {
         is_shown: bool,
     ) {
         if let Some(full) = &mut self.full {
+            if full.content.has_unconfirmed(&core.context.rows) {
+                full.content.premises.wait_for_unread(&full.content.kept, edits.first);
+            }
             full.content.premises.note_own(&full.content.kept, edits.first, &update);
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
@@ -341,8 +348,9 @@ impl<D: Document> Board<D> {
     }
 
     /// Has the next own edit wait until two relays hold all that is merged. Returns whether they may not yet.
-    pub fn rely_on_all(&mut self) -> bool {
-        self.full.as_mut().is_some_and(|full| full.content.premises.rely_on_all(&full.content.kept))
+    pub fn rely_on_all<S: Store>(&mut self, context: &Context<S>) -> bool {
+        let Some(content) = self.full.as_mut().map(|full| &mut full.content) else { return false };
+        content.premises.rely_on_all(&content.kept) || content.has_unconfirmed(&context.rows)
     }
 
     pub fn has_unheld(&self, update: &[u8]) -> bool {
@@ -546,6 +554,7 @@ impl<D: Document> Board<D> {
             self.sync_began_in = core.epoch(self.id.group);
             blob::doubt_absences(&mut core.context, self.id, None);
         }
+        self.review_resting(core, outbox);
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
         #[cfg(feature = "light")]
@@ -636,6 +645,16 @@ impl<D: Document> Board<D> {
             }
         }
         self.renew_at.take_if(|at| core.context.is_due(self.feed.topic, *at)).is_some()
+    }
+
+    /// Tells the outbox which of its saved edits a majority holds, so that it need not seal those again.
+    fn review_resting<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        let (Some(full), Some(epoch)) = (&self.full, core.epoch(self.id.group)) else { return };
+        if outbox.take_sync_for_rest(self.id) && self.witnesses.is_synced {
+            self.witnesses.resync_at_same_relay();
+        } else if outbox.is_resting(self.id) && self.witnesses.is_synced {
+            outbox.end_rest(&mut core.context, self.id, epoch, |edits| full.content.is_held(edits));
+        }
     }
 
     fn with(id: BoardId, full: Option<(Full<D>, Cursor)>) -> Board<D> {

@@ -59,6 +59,17 @@ impl Premises {
         self.waiting.iter_mut().for_each(|(_, mark)| *mark = kept.mark());
     }
 
+    /// For an edit that may build on records which have yet to be read afresh.
+    pub fn wait_for_unread(&mut self, kept: &Kept, edit: EditId) {
+        if self.waiting.is_empty() {
+            self.waiting.push_back((edit, kept.mark()));
+        }
+    }
+
+    pub fn hold_back<S: Store>(&self, context: &mut Context<S>, outbox: &mut Outbox, board: BoardId) {
+        outbox.hold_back(context, board, self.waiting.front().map(|(edit, _)| *edit));
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -146,7 +157,7 @@ impl Premises {
         while self.waiting.pop_front_if(|(_, mark)| *mark <= self.held && !awaits_copy).is_some() {
             self.delay = None;
         }
-        outbox.hold_back(context, board, self.waiting.front().map(|(edit, _)| *edit));
+        self.hold_back(context, outbox, board);
 
         let &(_, mark) = self.waiting.back().filter(|(_, mark)| *mark > self.held)?;
         // Witnesses would name records that the device has yet to read. Earlier questions may have gone with a session.

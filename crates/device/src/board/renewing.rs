@@ -13,6 +13,7 @@ use super::timers::{CONFIRMED_WITHIN, HASTE_FOR_LINKS, SOON};
 use crate::agenda::doubled;
 use crate::context::{Context, Core};
 use crate::membership::Host;
+use crate::outbox::Outbox;
 use crate::reading::holdings::Question;
 use crate::reading::witnesses::Witnesses;
 use crate::{EditId, Store};
@@ -51,6 +52,8 @@ struct Share {
     places: Option<Places>,
     /// Precedes the questions of its own sync, until that has ended.
     syncing_since: Option<Question>,
+    /// The last own edit that the sync has found in a log without its receipts. It may be about to be sent again.
+    unsaved: Option<Option<EditId>>,
     /// If so, a renewal begins during that sync, which seldom brings a further deletion.
     was_synced: bool,
     /// Relays have been asking in vain for a writer to confirm the last snapshot.
@@ -70,6 +73,7 @@ impl Renewing {
         content: &mut Content<D>,
         snapshotting: &mut Snapshotting,
     ) {
+        content.residue.correct_dates(&mut core.context);
         let epoch = core.epoch(content.board.group);
         let is_due = |this: &Self, core: &mut Core<S>, content: &Content<D>| {
             !snapshotting.is_busy() && this.share.is_none() && this.is_due(&mut core.context, content)
@@ -121,42 +125,73 @@ impl Renewing {
         self.share = None;
     }
 
-    /// Returns whether relays keep all that has been deleted from a newcomer. No wait ever stands in for that.
-    pub fn prepare_share<S: Store, D>(
+    /// Has the board synced again, unless a share is under way.
+    pub fn begin_share<S: Store, D>(
         &mut self,
         context: &mut Context<S>,
-        content: &mut Content<D>,
-        snapshotting: &mut Snapshotting,
+        content: &Content<D>,
         witnesses: &mut Witnesses,
-        patience: Patience,
-    ) -> bool {
-        let (residue, now, topic) = (&mut content.residue, context.now(), Topic::Board(content.board));
-        let share = self.share.get_or_insert_with(|| {
+    ) {
+        self.share.get_or_insert_with(|| {
             // The own relay may have yet to hear of a deletion, however long the board has been synced.
             let was_synced = witnesses.is_synced;
             match was_synced {
                 true => witnesses.resync_briefly(),
                 false => witnesses.resync(),
             }
-            context.agenda.touch(topic);
+            context.agenda.touch(Topic::Board(content.board));
             let syncing_since = Some(context.new_question());
             Share {
-                unechoed: residue.unechoed,
+                unechoed: content.residue.unechoed,
                 places: None,
                 syncing_since,
+                unsaved: None,
                 was_synced,
                 has_awaited_confirmation: false,
                 covered_at: None,
                 attempts: 0,
-                retry_at: now,
+                retry_at: context.now(),
             }
         });
-        if let Some(question) = share.syncing_since.take_if(|_| witnesses.is_synced) {
-            share.has_awaited_confirmation = residue.check_confirmations(context, question);
-            if share.places.take().is_some_and(|places| Some(places) != residue.deletions()) {
-                snapshotting.restart_fold();
-            }
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.share.as_ref().is_some_and(|share| share.syncing_since.is_some())
+    }
+
+    /// Call it while the share's sync has ended, and no record is about to be merged or shed.
+    pub fn end_reading<S: Store, D>(
+        &mut self,
+        context: &mut Context<S>,
+        outbox: &Outbox,
+        content: &mut Content<D>,
+        snapshotting: &mut Snapshotting,
+    ) {
+        let (Some(share), board) = (&mut self.share, content.board) else { return };
+        let mut unsaved = outbox.unsaved_edits(board).map(|(edits, _)| edits.first);
+        let unsaved =
+            *share.unsaved.get_or_insert_with(|| unsaved.rfind(|it| content.echoes.has_come_back(*it)));
+        if unsaved.is_some_and(|edit| outbox.is_unsaved(board, edit)) && !outbox.has_edits_behind_quota(board)
+        {
+            return;
         }
+        let Some(question) = share.syncing_since.take() else { return };
+        share.has_awaited_confirmation = content.residue.check_confirmations(context, question);
+        if share.places.take().is_some_and(|places| Some(places) != content.residue.deletions()) {
+            snapshotting.restart_fold();
+        }
+    }
+
+    /// Returns whether relays keep all that has been deleted from a newcomer. No wait ever stands in for that.
+    pub fn prepare_share<S: Store, D>(
+        &mut self,
+        context: &mut Context<S>,
+        content: &Content<D>,
+        snapshotting: &mut Snapshotting,
+        patience: Patience,
+    ) -> bool {
+        let (residue, now, topic) = (&content.residue, context.now(), Topic::Board(content.board));
+        let share = self.share.as_mut().expect("it has begun");
         let has_read_all = share.syncing_since.is_none();
         if !has_read_all && !share.was_synced || content.replica.has_unreadable {
             return false;

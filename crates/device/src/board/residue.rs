@@ -124,6 +124,14 @@ impl Schedule {
         })
     }
 
+    /// A date that has yet to come is from a fast clock, and would put the renewal off by as much.
+    fn correct_dates(&mut self, date: u64) {
+        (self.since_s, self.renewed_s) = (self.since_s.map(|it| it.min(date)), self.renewed_s.min(date));
+        if self.skipped_until_s > date.saturating_add((SKIPPED_PAUSES + LONGEST_RENEWAL_WAIT).as_secs()) {
+            self.skipped_until_s = date;
+        }
+    }
+
     fn store<S: Store>(&self, context: &mut Context<S>, board: BoardId) {
         context.rows.put(Table::Residue.of_board(board), self);
         let due_s = self.due_s(context.config.renews_after).into_iter().chain(self.early_s()).min();
@@ -154,12 +162,29 @@ pub(super) fn has_link<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
 /// Call it for each own edit of a board that is closed.
 pub(crate) fn note_closed_edit<S: Store>(core: &mut Core<S>, board: BoardId, update: &[u8]) {
     if leaves_residue(update, false) {
-        let stored: Schedule = core.context.rows.get(&Table::Residue.of_board(board)).unwrap_or_default();
-        let mut schedule = stored.clone();
-        schedule.add_own_deletion(core, board);
-        if schedule != stored {
-            schedule.store(&mut core.context, board);
-        }
+        reschedule_closed(core, board, |schedule, core| schedule.add_own_deletion(core, board));
+    }
+}
+
+/// When the device is to renew a board that is closed, if it has deleted something there.
+pub(crate) fn own_renewal_s<S: Store>(core: &mut Core<S>, board: BoardId) -> Option<u64> {
+    core.context.rows.get_bytes(&Table::Renewals.of_board(board))?;
+    reschedule_closed(core, board, |schedule, core| {
+        schedule.correct_dates(core.context.calendar.best_guess())
+    });
+    core.context.rows.get(&Table::Renewals.of_board(board))
+}
+
+fn reschedule_closed<S: Store>(
+    core: &mut Core<S>,
+    board: BoardId,
+    change: impl FnOnce(&mut Schedule, &mut Core<S>),
+) {
+    let stored: Schedule = core.context.rows.get(&Table::Residue.of_board(board)).unwrap_or_default();
+    let mut schedule = stored.clone();
+    change(&mut schedule, core);
+    if schedule != stored {
+        schedule.store(&mut core.context, board);
     }
 }
 
@@ -304,6 +329,10 @@ impl Residue {
         });
     }
 
+    pub fn correct_dates<S: Store>(&mut self, context: &mut Context<S>) {
+        self.reschedule(context, |schedule, context| schedule.correct_dates(context.calendar.best_guess()));
+    }
+
     pub fn set_has_link<S: Store>(&mut self, context: &mut Context<S>, has_link: bool) {
         self.reschedule(context, |schedule, _| schedule.has_link = has_link);
     }
@@ -318,6 +347,13 @@ impl Residue {
     pub fn add<S: Store>(&mut self, context: &mut Context<S>, place: Place, is_own: bool) {
         self.through.extend([place]);
         self.reschedule(context, |schedule, context| schedule.add(context, is_own));
+    }
+
+    /// For a further copy of an edit, whose content may have been deleted under a snapshot that has the first.
+    pub fn add_repeat<S: Store>(&mut self, context: &mut Context<S>, place: Place) {
+        if !self.is_empty() || !self.coverage.deletions.is_empty() {
+            self.add(context, place, false);
+        }
     }
 
     /// For an edit that has yet to be read in a log. That may be only after a restart.

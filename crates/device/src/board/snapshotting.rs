@@ -313,6 +313,7 @@ impl Snapshotting {
         };
         if supply_what_is_lacking(core, outbox, content, fold, &snapshot)
             || content.replica.awaits_blob(core, &fold.replica, &feed.cursor, witnesses)
+            || is_new && fold.is_premature(core, &snapshot, content, &feed.cursor, witnesses)
         {
             return Outcome::Failed;
         }

@@ -70,6 +70,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if self.outbox.held_back(id).is_some()
             || self.outbox.awaits_review(id)
+            || self.outbox.is_resting(id)
             || self.owes_titles(id)
             || self.doubtful_uploads.contains_key(&id)
         {
@@ -214,6 +215,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let may_wait_for_room = self.awaiting_backstage.is_empty() || self.outbox.awaits_review(id);
         let is_needed = is_busy
             || self.outbox.held_back(id).is_some()
+            || self.outbox.is_resting(id)
             || self.owes_titles(id)
             || (self.outbox.has_edits_behind_quota(id) && may_wait_for_room)
             || self.doubtful_uploads.contains_key(&id)

@@ -208,8 +208,7 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<Option<EditId>, Error> {
         self.check_writable(id)?;
         let board = self.boards.get_mut(&id).ok_or(Error::NotMember)?;
-        board.prepare_edit(&mut self.core, &mut self.outbox);
-        let empty = board.rely_on_all().then(|| NO_CHANGE.to_vec());
+        let empty = board.rely_on_all(&self.core.context).then(|| NO_CHANGE.to_vec());
         match update.filter(|update| *update != NO_CHANGE) {
             Some(update) => self.apply_edit(id, update).map(Some),
             None => {
@@ -362,9 +361,6 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn push_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
-        if let Some(board) = self.boards.get_mut(&id) {
-            board.prepare_edit(&mut self.core, &mut self.outbox);
-        }
         self.carry_if_moved(id);
         let (edits, large) = self.outbox.push_edit(&mut self.core, id, update.clone());
         match self.boards.get_mut(&id) {

@@ -202,18 +202,13 @@ impl<S: Store, D: Document> Device<S, D> {
         self.take_over_when_current(group);
         let Some(lifting) = self.core.context.embargoes.by_group.get(&group) else { return };
         let (owed, is_admin) = (lifting.owed.clone(), self.is_admin_of(group));
-        let awaits_keys = self.core.context.share_awaits_keys(group);
         let mut ready = Vec::new();
-        for (wish, mut owed) in owed {
+        for (wish, owed) in owed {
             let (membership, context) = (&mut self.core.membership, &mut self.core.context);
             if !is_admin || !membership.has_stayed(context, group, owed.user) {
                 self.end_lifting(group, wish, owed);
             } else if context.may_share(group, wish) {
                 ready.push((wish, owed));
-            } else if awaits_keys && let Some(change) = owed.user.change.take() {
-                // Nobody could read that board anyway, and the user may be the one who has its key.
-                context.owe(group, wish, owed, 0);
-                membership.end_lifting(context, group, change, None);
             }
         }
         self.lift_all(group, &ready);

@@ -66,10 +66,6 @@ impl<S: Store, D: Document> Device<S, D> {
             return Err(BadUpdate::from(reason).into());
         }
         let history = if keeps_history { self.keep_history_of(id, update)? } else { None };
-        // Some of it may be on the board only until that has been read afresh.
-        if let Some(board) = self.boards.get_mut(&id) {
-            board.prepare_edit(&mut self.core, &mut self.outbox);
-        }
         let news = self.board_state(id).ok_or(Error::NotMember)?.news_in(update)?;
         let edit = self.apply_difference(id, news)?;
         self.review_refused(id);

@@ -7,7 +7,7 @@ use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
 use super::backstage::AT_ONCE;
-use crate::board::{Board, Patience, has_come};
+use crate::board::{Board, Patience, has_come, own_renewal_s};
 use crate::context::{Context, Standing};
 use crate::membership::Role;
 use crate::reading::listed::Listed;
@@ -29,7 +29,7 @@ pub(crate) struct Sharing {
     /// Its space has waited long enough for confirmations.
     is_hurried: bool,
     patience: Patience,
-    /// The board has deleted content, and edits that the device has no key for.
+    /// The board has edits that the device has no key for.
     awaits_keys: bool,
 }
 
@@ -143,7 +143,7 @@ impl<S: Store, D: Document> Device<S, D> {
             || match self.boards.get_mut(&id) {
                 // A liar's stories can keep every fold from ending, and it could hand out the records anyway.
                 Some(board) => {
-                    board.prepare_share(&mut self.core, patience)
+                    board.prepare_share(&mut self.core, &self.outbox, patience)
                         || board.has_stories() && self.core.context.is_overdue(topic, began + SHARED_WITHIN)
                 }
                 None => (self.open_backstage_or_retry(id), false).1,
@@ -188,8 +188,8 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn open_if_renewal_is_due(&mut self, id: BoardId) {
+        let Some(due_s) = own_renewal_s(&mut self.core, id) else { return };
         let context = &mut self.core.context;
-        let Some(due_s) = context.rows.get(&Table::Renewals.of_board(id)) else { return };
         if !context.config.takes_snapshots || !has_come(context, id, due_s) {
             return;
         }

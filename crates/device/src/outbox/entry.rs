@@ -105,6 +105,8 @@ pub(super) struct Entry {
     pub offered_to: RelaySet,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
+    /// No later than the epoch of the record that the proof is for.
+    pub saved_in: u64,
 }
 
 /// What is stored for each of an entry's rows, once it has been sent.
@@ -147,6 +149,7 @@ impl Entry {
             stamp: None,
             offered_to: RelaySet::default(),
             proof: None,
+            saved_in: 0,
         }
     }
 

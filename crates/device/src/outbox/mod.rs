@@ -17,6 +17,7 @@ mod quota;
 mod recall;
 mod receipts;
 mod refusals;
+mod resting;
 mod second_opinion;
 mod set_aside;
 mod shared_window;
@@ -468,6 +469,7 @@ impl Outbox {
                 && core.context.is_due(topic, queue.paused_until)
             {
                 let key = permit.may_seal.then(|| core.sealing_key(topic)).flatten();
+                let key = key.filter(|(epoch, _)| !queue.must_rest(core, *epoch));
                 let hold = if key.is_some() {
                     queue.hold(&mut core.context, &mut shared.opinion)
                 } else {

@@ -16,6 +16,7 @@ use super::entry::{Cargo, Entry};
 use super::one_relay::Stride;
 use super::quota::Room;
 use super::recall::Recall;
+use super::resting::Rest;
 use super::second_opinion::Doubt;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
 use crate::agenda::{doubled, jittered, up_to};
@@ -68,6 +69,7 @@ pub(super) struct Queue {
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
+    pub rest: Rest,
     /// The epoch up to which the device is known to have kept its right since it made the large edits here.
     pub entitled_until: u64,
     pub stride: Stride,
@@ -127,6 +129,7 @@ impl Queue {
             frees: None,
             has_backlog: false,
             recall: Recall::default(),
+            rest: Rest::None,
             entitled_until: 0,
             stride: Stride::default(),
             doubt: Doubt::default(),

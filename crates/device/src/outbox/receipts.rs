@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::Deserialize;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
@@ -15,10 +16,11 @@ use super::queue::Queue;
 use crate::Store;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
-use crate::rows::Table;
+use crate::rows::{Table, or_default};
 
-/// A proof, and the outbox rows that it covers.
-type ProofRow = (SavedProof, Vec<Range<u64>>);
+/// A proof, the outbox rows that it covers, and their [`Entry::saved_in`], which release 0.8 did not store.
+#[derive(Deserialize)]
+struct ProofRow(SavedProof, Vec<Range<u64>>, #[serde(deserialize_with = "or_default")] u64);
 
 impl Outbox {
     pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, proof: SavedProof) {
@@ -76,9 +78,9 @@ impl Outbox {
 
     /// Marks the edits that were saved before the device last stopped.
     pub(super) fn load_proofs<S: Store>(&mut self, context: &mut Context<S>) {
-        for (topic, _, (proof, rows)) in context.rows.scan::<ProofRow>(&Table::Proof.key()) {
+        for (topic, _, ProofRow(proof, rows, epoch)) in context.rows.scan(&Table::Proof.key()) {
             if let Some(queue) = self.queues.get_mut(&topic) {
-                queue.load_proof(proof, &rows);
+                queue.load_proof(proof, &rows, epoch);
             }
         }
         for queue in self.queues.values_mut() {
@@ -151,16 +153,19 @@ impl Outbox {
             }
             if entry.numbers().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());
-                proved.entry(topic).or_default().push(entry.rows.clone());
+                entry.saved_in = entry.parcel.as_ref().map_or(0, |parcel| parcel.epoch);
+                proved.entry(topic).or_default().push((entry.rows.clone(), entry.saved_in));
             }
             queue.report_saved(&mut core.context);
             if !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
                 core.membership.handle_posted(&mut core.context, topic, *digest, Ok(()));
             }
         }
-        for (topic, rows) in proved {
+        for (topic, entries) in proved {
+            let (rows, epochs): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+            let epoch = epochs.into_iter().min().unwrap_or(0);
             let last = rows.iter().map(|rows| rows.end - 1).max().unwrap_or(0);
-            core.context.rows.put(Table::Proof.numbered(topic, last), &(proof, rows));
+            core.context.rows.put(Table::Proof.numbered(topic, last), &(proof, rows, epoch));
             core.context.rows.ticket();
         }
     }
@@ -176,7 +181,7 @@ impl Queue {
         }
     }
 
-    fn load_proof(&mut self, proof: SavedProof, rows: &[Range<u64>]) {
+    fn load_proof(&mut self, proof: SavedProof, rows: &[Range<u64>], epoch: u64) {
         let whole = proof.receipts.iter().filter(|receipt| receipt.statement.except.is_empty());
         let holders: RelaySet = whole.map(|receipt| receipt.relay).collect();
         let proof = Arc::new(proof);
@@ -184,6 +189,7 @@ impl Queue {
             let first = self.entries.partition_point(|entry| entry.rows.start < rows.start);
             for entry in self.entries.range_mut(first..).take_while(|entry| entry.rows.start < rows.end) {
                 (entry.has_receipts, entry.holders, entry.proof) = (true, holders, Some(proof.clone()));
+                entry.saved_in = epoch;
             }
         }
     }
@@ -208,7 +214,7 @@ mod tests {
         let proof = SavedProof { records: Tree::new(vec![Hash::ZERO]).prove(&[0]), receipts: Vec::new() };
         let began = Instant::now();
         for row in (0..EDITS).step_by(2) {
-            queue.load_proof(proof.clone(), std::slice::from_ref(&(row..row + 1)));
+            queue.load_proof(proof.clone(), std::slice::from_ref(&(row..row + 1)), 0);
             assert!(began.elapsed() < Duration::from_secs(30));
         }
         assert!(queue.entries.iter().all(|entry| entry.has_receipts == (entry.rows.start % 2 == 0)));

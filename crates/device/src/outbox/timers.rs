@@ -29,6 +29,8 @@ pub const LONGEST_HOLD_IN_QUEUE: Duration = Duration::from_secs(15);
 /// No other relay has answered: one is dialled. If it does not answer either, or the own relay has no majority, the
 /// edits are sealed anyway, since they must go on with one relay.
 pub const SECOND_OPINION_WITHIN: Duration = Duration::from_millis(2500);
+/// A user has joined since an edit was saved, and no sync has shown that a majority holds it: it is sealed again.
+pub const LONGEST_REST: Duration = Duration::from_secs(2);
 /// A removed device asks which of its refused edits count. Each further wait is four times as long.
 pub const ASK_FENCED_AFTER: Duration = Duration::from_millis(500);
 /// The next page of that answer has not come: it is asked for again.

@@ -1,7 +1,7 @@
 //! Adding a user under an embargo, in place of waiting for the boards' renewals.
 //!
 //! No admin is under an embargo, and no add ends under one. So whoever promotes a member or adds it again first asks its
-//! relay, and lifts any that stands.
+//! relay, and lifts any that stands. A member that uses a link asks too, and waits until an admin has done so.
 
 use tessellate_group::{Action, Intent, Role, Roster};
 use tessellate_wire::epoch::EpochRequest;
@@ -16,7 +16,7 @@ use crate::changes::Part;
 use crate::retry::Retry;
 use crate::timers::{FIRST_POLL, PREPARED_WITHIN};
 use crate::{Host, Refused, Unlifted};
-use tessellate_device_base::timers::LONGEST_RETRY;
+use tessellate_device_base::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 /// A device that follows these rules knows of embargoes.
 const EMBARGO_RULES: u16 = 6;
@@ -48,17 +48,26 @@ impl EmbargoQuestion {
 }
 
 impl Wish {
-    pub(super) fn awaits_embargo_answer(&self, host: &dyn Host, roster: Option<&Roster>) -> bool {
-        // The founders were added with no boards yet.
-        let may_be_embargoed = |user| {
-            roster.is_some_and(|roster| {
-                roster.role(user).is_some_and(|role| role < Role::Admin) && roster.joined(user) > Some(0)
-            })
+    pub(super) fn awaits_embargo_answer(&self, context: &Context, roster: Option<&Roster>) -> bool {
+        self.user_to_ask_about(context, roster).is_some()
+    }
+
+    fn user_to_ask_about(&self, context: &Context, roster: Option<&Roster>) -> Option<UserId> {
+        let (roster, own) = (roster?, context.account.identity());
+        let user = match self.goal {
+            Goal::Join(_) => {
+                let seat = roster.seat(own.device())?;
+                let came_by_link =
+                    seat.invited_by.is_some() && roster.joined(own.user()) == Some(seat.joined);
+                (!came_by_link).then(|| own.user())?
+            }
+            _ => self.goal.ends_any_embargo_on().filter(|_| self.intent.is_none())?,
         };
-        self.intent.is_none()
-            && !matches!(self.embargo_question, EmbargoQuestion::Answered)
-            && host.federation().features.contains(Features::TEAMS)
-            && self.goal.ends_any_embargo_on().is_some_and(may_be_embargoed)
+        // The founders were added with no boards yet.
+        let may_be_embargoed = roster.role(user)? < Role::Admin
+            && roster.joined(user) > Some(0)
+            && context.host.federation().features.contains(Features::TEAMS);
+        (may_be_embargoed && !matches!(self.embargo_question, EmbargoQuestion::Answered)).then_some(user)
     }
 
     /// Whether the user has joined since this add was signed.
@@ -100,8 +109,7 @@ impl Group {
         let (group, roster) = (self.id(), self.replica.as_ref().map(|replica| replica.member.roster()));
         let (mut next_at, mut is_stuck, mut owed) = (None::<Time>, false, None);
         for wish in self.wishes.values_mut() {
-            let is_awaited = wish.awaits_embargo_answer(context.host, roster);
-            let Some(user) = wish.goal.ends_any_embargo_on().filter(|_| is_awaited) else { continue };
+            let Some(user) = wish.user_to_ask_about(context, roster) else { continue };
             let owed = owed.get_or_insert_with(|| context.host.awaiting_lifts(group));
             let is_lifting = owed.users.iter().any(|it| it.user == user)
                 || context.changes.is_posting_to(Topic::Lifts(group));
@@ -139,10 +147,20 @@ impl Group {
             return;
         }
         let is_asked = |wish: &Wish| matches!(wish.embargo_question, EmbargoQuestion::Asked(_));
-        for id in self.wish_ids(|wish| wish.goal.ends_any_embargo_on() == Some(user) && is_asked(wish)) {
+        let is_own = user == context.account.identity().user();
+        let is_about_user = |goal: &Goal| match goal {
+            Goal::Join(_) => is_own,
+            goal => goal.ends_any_embargo_on() == Some(user),
+        };
+        for id in self.wish_ids(|wish| is_about_user(&wish.goal) && is_asked(wish)) {
             let (is_kept, Some(wish)) = (self.is_kept(), self.wishes.get_mut(&id)) else { continue };
             if !stands || matches!(wish.goal, Goal::Add { .. }) {
                 wish.embargo_question = EmbargoQuestion::Answered;
+            } else if let (Goal::Join(_), EmbargoQuestion::Asked(retry)) =
+                (&wish.goal, &mut wish.embargo_question)
+            {
+                // The relay has answered, and another would say the same.
+                *retry = Retry::after(context.host, FIRST_RETRY);
             } else if is_kept {
                 let why = "that user's add has not ended, and cannot while the group is deleted";
                 self.end_wish(context, id, Part::Refused(Refused(why.into())));

@@ -100,7 +100,7 @@ impl Group {
             } else {
                 awaits_lift &= !later().any(Goal::shuts_out_a_reader);
             }
-            awaits_lift |= wish.awaits_embargo_answer(context.host, roster);
+            awaits_lift |= wish.awaits_embargo_answer(context, roster);
             let mut awaits_snapshot = || {
                 if !wish.goal.shares()
                     || self.adds_a_member(&wish.goal)
@@ -365,9 +365,9 @@ impl Goal {
             {
                 true
             }
+            Goal::Add { user, .. } => is_owed(user),
             _ if owed.await_keys => false,
             Goal::Act(Action::Delete) => false,
-            Goal::Add { user, .. } => is_owed(user),
             // A relay's word alone must not keep the user from leaving.
             _ => {
                 self.lane(own_user) == Some(Lane::Everything)

@@ -199,8 +199,11 @@ impl Group {
         self.end_seat_wishes(context, ids);
     }
 
-    fn end_seat_wishes(&mut self, context: &mut Context, ids: Vec<u64>) {
+    fn end_seat_wishes(&mut self, context: &mut Context, mut ids: Vec<u64>) {
         let (group, epoch) = (self.id(), self.info().epoch);
+        self.load(context.host, context.account);
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        ids.retain(|id| !self.wishes[id].awaits_embargo_answer(context, roster));
         for id in ids {
             let change = self.wishes[&id].change;
             match self.wishes[&id].goal {

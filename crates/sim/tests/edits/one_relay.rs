@@ -72,7 +72,13 @@ fn an_edit_that_one_relay_has_passed_on_is_saved_only_with_all_its_fragments() {
         let large = world.set(ann, group, "large", &"x".repeat(100_000));
         await_key(&mut world, bob, group, "large");
         let (writer, other) = if are_edits_the_readers { (bob, ann) } else { (ann, bob) };
-        let edit = if are_edits_the_readers { world.set(bob, group, "large", "small") } else { large };
+        let mut edit = large;
+        if are_edits_the_readers {
+            // It then waits for all that Bob has read. One that replaced the value would need none of its content.
+            world.run_for(Duration::from_secs(1));
+            world.restart(bob);
+            edit = world.set(bob, group, "small", "1");
+        }
         world.kill(other);
         world.kill(relay(0));
         crate::fragments::lose_fragments(&mut world, writer, 3..4);

@@ -85,9 +85,11 @@ fn a_member_that_is_removed_and_added_again_keeps_and_shares_the_skipped_keys() 
     let group = world.group_of(ann, &[bob]);
     let backup = reset_by_a_backup(&mut world, ann, group);
     world.commit(backup, group, world.removing(bob));
-    world.commit(backup, group, world.adding(&[bob]));
+    let added = world.change(backup, group, world.adding(&[bob]));
+    world.run_for(seconds(10));
     world.start(bob);
     world.await_key(backup, group, "after");
+    world.await_outcome(backup, added).unwrap();
     world.settle();
 }
 
@@ -142,6 +144,8 @@ fn a_member_whose_leave_waited_for_the_backup_hands_back_the_skipped_keys() {
 #[test]
 fn mailed_keys_wait_for_a_device_that_has_yet_to_join() {
     let mut world = World::new(1);
+    // The add would otherwise wait until the backup has read the board.
+    world.device_config.takes_snapshots = false;
     let [ann, bob, cat] = world.add_users();
     let group = world.group_of(ann, &[bob]);
     let backup = reset_by_a_backup(&mut world, ann, group);

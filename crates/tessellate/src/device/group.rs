@@ -1,12 +1,13 @@
 //! Creating groups and changing their members.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
-use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Refused, Role, Status, UserId};
+use tessellate_sdk::{
+    Asked, BoardKey, Change, Code, Error, Group, GroupId, MemberInfo, Refused, Role, Status, UserId,
+};
 
 use super::owning;
 use super::session::{NotConfirmed, Session, print_own_copy, print_unless_failed};
@@ -149,20 +150,30 @@ async fn read_titles(session: &Session, is_shown: impl Fn(GroupId) -> bool) -> a
     session.confirm(read).await
 }
 
+/// It always asks, since only the outcome of an add shows that its users can read.
 async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) -> anyhow::Result<()> {
-    let (group, changed) = prepare_for_retry(session, group).await?;
-    let users: Vec<_> = users.iter().copied().filter(|user| changed.get(user) != Some(&Some(role))).collect();
-    if users.is_empty() {
-        return Ok(());
-    }
+    let (group, awaited) = prepare_to_add(session, group, users, role).await?;
     let before = group.members()?;
-    let committed = session.confirm(group.add(&users, role)?).await?;
+    let left_out = match session.confirm(group.add(users, role)?).await {
+        Ok(committed) => committed.left_out,
+        Err(error) => match error.downcast_ref() {
+            Some(Error::Refused(why))
+                if is_already_member(why) && users.iter().any(|it| awaited.contains(it)) =>
+            {
+                users.iter().map(|user| (*user, why.clone())).collect()
+            }
+            _ => return Err(error),
+        },
+    };
     let members = group.members()?;
     let mut not_added = 0;
-    for (user, reason) in &committed.left_out {
-        let [had_role, has_role] = [&before, &members]
-            .map(|listed| listed.iter().any(|member| member.user == *user && member.role == role));
-        let is_halfway = Refused(reason.clone()).is_from_follower();
+    for (user, reason) in &left_out {
+        let [had_role, has_role] = [&before, &members].map(|listed| has_role(listed, *user, role));
+        if has_role && is_already_member(reason) && awaited.contains(user) {
+            continue;
+        }
+        let why = Refused(reason.clone());
+        let is_halfway = why.is_from_follower() || why.leaves_boards_closed();
         not_added += usize::from(!has_role || is_halfway);
         let what = match (had_role, has_role) {
             _ if is_halfway => "added only in part",
@@ -176,6 +187,36 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
         bail!("{not_added} of {} users were not added", users.len());
     }
     Ok(())
+}
+
+/// Also returns those of the users whom an earlier attempt or another admin has added meanwhile, or is adding.
+/// A command that is run again after exit 3 should not be refused for them.
+async fn prepare_to_add(
+    session: &Session,
+    id: GroupId,
+    users: &[UserId],
+    role: Role,
+) -> anyhow::Result<(Group, Vec<UserId>)> {
+    let (before, changes) = (session.client.group(id).members()?, session.client.changes()?);
+    let is_waiting = |user: &UserId| {
+        let mut waiting = changes.iter().filter(|it| it.group == Some(id) && it.outcome.is_none());
+        waiting
+            .any(|it| matches!(&it.asked, Asked::Change(Change::Add { users, .. }) if users.contains(user)))
+    };
+    let group = session.prepare(id).await?;
+    let after = group.members()?;
+    // A device that has only just joined knew of no member.
+    let is_new = |user| !before.is_empty() && !has_role(&before, user, role) && has_role(&after, user, role);
+    Ok((group, users.iter().copied().filter(|user| is_waiting(user) || is_new(*user)).collect()))
+}
+
+fn has_role(members: &[MemberInfo], user: UserId, role: Role) -> bool {
+    members.iter().any(|member| member.user == user && member.role == role)
+}
+
+fn is_already_member(reason: &str) -> bool {
+    let why = Refused(reason.into());
+    why.code() == Code::AlreadyMember && !why.is_from_follower()
 }
 
 async fn set_role(session: &Session, group: GroupId, user: UserId, role: Role) -> anyhow::Result<()> {
@@ -252,23 +293,6 @@ async fn clear(session: &Session, group: GroupId) -> anyhow::Result<()> {
         }
     }
     Ok(group.clear()?)
-}
-
-/// Prepares the group, and also returns the roles that changed meanwhile, with `None` for a user who went.
-/// A command that is run again after exit 3 commits its first attempt here, and should not then be refused.
-async fn prepare_for_retry(
-    session: &Session,
-    id: GroupId,
-) -> anyhow::Result<(Group, HashMap<UserId, Option<Role>>)> {
-    let roles = |group: &Group| -> anyhow::Result<HashMap<_, _>> {
-        Ok(group.members()?.into_iter().map(|member| (member.user, member.role)).collect())
-    };
-    let before = roles(&session.client.group(id))?;
-    let group = session.prepare(id).await?;
-    // A device that has only just joined made no earlier attempt.
-    let after = if before.is_empty() { HashMap::new() } else { roles(&group)? };
-    let changed = before.keys().chain(after.keys()).filter(|user| before.get(user) != after.get(user));
-    Ok((group, changed.map(|user| (*user, after.get(user).copied())).collect()))
 }
 
 fn role_name(role: Role, is_owner: bool) -> String {

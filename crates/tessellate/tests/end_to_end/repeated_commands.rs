@@ -256,3 +256,22 @@ fn a_second_recover_takes_the_addresses_of_a_newer_federation_file() {
     laptop.unconfirmed(&["recover", "--federation", old.to_str().unwrap(), &alice.recovery_key]);
     assert_eq!(laptop.ok(&["recover", "--federation", &current, &alice.recovery_key]), alice.user);
 }
+
+/// The admin is a backup, which cannot prepare the board until Bob has shared the key that it lacks.
+#[test]
+fn a_repeated_add_succeeds_only_once_its_user_can_read() {
+    let mut relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let (group, backup) = (alice.group_with(&[&bob]), Home::empty(relays.path("backup")));
+    copy_folder(&alice.path, &backup.path);
+    alice.ok(&["group", "rotate", &group]);
+    bob.set(&group, "key", "1");
+    let add = ["group", "add", &group, &carol.user];
+    relays.kill(0..5);
+    backup.unconfirmed(&add);
+    relays.restart(0..5);
+    backup.run(&[&add[..], &["--timeout", "20"]].concat()).expect(3);
+    bob.ok(&["sync"]);
+    backup.ok(&add);
+    assert_eq!(carol.board(&group), json!({ "key": "1" }));
+}

@@ -28,12 +28,12 @@ use crate::{
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn ask_to_add(world: &mut World, admin: Dev, group: GroupId, guest: Dev, role: Role) -> ChangeId {
+pub fn ask_to_add(world: &mut World, admin: Dev, group: GroupId, guest: Dev, role: Role) -> ChangeId {
     world.change(admin, group, Change::Add { users: vec![world.user(guest)], role })
 }
 
 /// The admin is switched off before any snapshot or lift of its has left.
-fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> (Dev, ChangeId) {
+pub fn add_and_vanish(world: &mut World, admin: Dev, group: GroupId, role: Role) -> (Dev, ChangeId) {
     let [guest] = world.add_users();
     (guest, add_this_one_and_vanish(world, admin, group, guest, role))
 }

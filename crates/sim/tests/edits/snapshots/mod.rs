@@ -2,6 +2,7 @@
 
 mod embargoes;
 mod endorsements;
+mod failing_closed;
 mod freeing;
 mod loose_ends;
 mod merged_trims;
