@@ -10,4 +10,5 @@ So a stolen device could alter a board after its user had ended the account, and
 **Fix.** Beside each leave, the deleting device takes its user's other devices and link codes out of that group, and commits that itself. The account ends only afterwards. That costs one more epoch in each group, for a user with several devices.
 Having relays check the directory at each edit would have put another shard on every edit's path.
 
-**Limits.** The deleting device and the recovery key keep their seats until the leave commits. If a leave is refused after all, because the user has become the last admin meanwhile, the other devices stay out of that group.
+**Later.** That left the deleting device and its backups able to write until the leave committed, and a leave that was refused kept the other devices out. [The end now comes first](../calls-of-many-steps.md). Under version 7 of the rules the device then commits the proof itself, which makes its user a viewer.
+`the_last_device_cannot_write_while_the_members_are_away` shows that. Until another member is online, the device can still read.

@@ -96,6 +96,10 @@ pub enum Action {
     EndFollowing(GroupId),
     /// Admins, once. Says which board of a space this group has been made for.
     Adopt(tessellate_wire::BoardId),
+    /// Admins. Says that the author's user is about to end its account, or takes that back.
+    Notice(bool),
+    /// Any member, with the end of its own account. Makes it a viewer until another member has removed it.
+    Retire(Box<Revocation>),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

@@ -223,6 +223,11 @@ impl Directory {
         self.trust.ending.as_ref()
     }
 
+    /// The revocation in that record.
+    pub fn end(&self) -> Option<Revocation> {
+        Mail::in_record(self.ending()?)?.revocation().cloned()
+    }
+
     /// Whether the standing revocations together say all that this one says.
     pub fn upholds(&self, revocation: &Revocation) -> bool {
         self.trust.revoked.covers(revocation)

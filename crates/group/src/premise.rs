@@ -56,7 +56,9 @@ impl Directory {
                 self.trusts(credential)
                     && published.is_none_or(|published| Some(published.expires_unix_s) == *code_expiry)
             }
-            Premise::Revocation(revocation) => self.in_force().any(|(known, _)| known == revocation),
+            // The key that has signed an unconfirmed end may have been replaced.
+            Premise::Revocation(revocation) => (self.in_force())
+                .any(|(known, is_confirmed)| known == revocation && (is_confirmed || !known.ends_account())),
             Premise::Author { chain, .. } => self.trust.revoked.trusts(chain),
         }
     }

@@ -15,6 +15,7 @@ pub struct Renewals {
 
 /// It is named with no records, which earlier releases never do, and which they keep like any other number.
 const EMBARGO: BoardKey = BoardKey(*b"under an embargo");
+const FOR_OWNER: BoardKey = BoardKey(*b"of the new owner");
 
 impl Renewals {
     /// So many fit the room that the largest action leaves in its record.
@@ -27,12 +28,26 @@ impl Renewals {
 
     /// For an add that has not waited for its renewals. Relays give its user no board until an admin lifts that.
     #[must_use]
-    pub fn with_embargo(mut self) -> Renewals {
+    pub fn with_embargo(self) -> Renewals {
+        self.marked(EMBARGO)
+    }
+
+    /// For an add that also names its user the group's owner, from version 7 of the rules on.
+    #[must_use]
+    pub fn for_owner(self) -> Renewals {
+        self.marked(FOR_OWNER)
+    }
+
+    pub(crate) fn is_for_owner(&self) -> bool {
+        self.records.get(&FOR_OWNER) == Some(&0)
+    }
+
+    fn marked(mut self, mark: BoardKey) -> Renewals {
         if self.records.len() >= Renewals::MAX_BOARDS {
             self.records.pop_last();
             self.is_partial = true;
         }
-        self.records.insert(EMBARGO, 0);
+        self.records.insert(mark, 0);
         self
     }
 

@@ -9,6 +9,7 @@ use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
 
 use super::changes::Changes;
 use super::confirming::Confirming;
+use super::ending::Proof;
 use super::handing_back::HandingBack;
 use super::labels::Labels;
 use super::timers::REFILL_DELAY;
@@ -22,6 +23,9 @@ pub(super) struct Account {
     pub labels: Labels,
     pub confirming: Confirming,
     pub handing_back: HandingBack,
+    pub proof: Proof,
+    /// The user has been made since the store was opened.
+    pub is_of_new_user: bool,
     pub codes: Codes,
     /// While the device is getting back into its user's groups, with the time at which it began.
     /// It is never stored, since no browser, and no disk, can be made to forget it.
@@ -61,6 +65,8 @@ impl Account {
             labels: Labels::enrol(host, identity.device()),
             confirming: Confirming::default(),
             handing_back: HandingBack::default(),
+            proof: Proof::default(),
+            is_of_new_user: matches!(enrolment, Enrolment::NewUser(_)),
             codes: Codes::default(),
             recovery_key: None,
             lent_key: None,
@@ -108,6 +114,8 @@ impl Account {
             labels,
             confirming,
             handing_back: HandingBack::open(host),
+            proof: Proof::default(),
+            is_of_new_user: false,
             codes,
             recovery_key,
             lent_key: None,

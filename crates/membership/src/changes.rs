@@ -223,6 +223,10 @@ impl Changes {
         self.open.get(&change).is_some_and(|progress| progress.refusal.is_some())
     }
 
+    pub fn has_committed_part(&self, change: ChangeId) -> bool {
+        self.open.get(&change).is_some_and(|progress| progress.epoch.is_some())
+    }
+
     pub fn is_changing_devices(&self) -> bool {
         self.open.values().any(|progress| progress.group.is_none())
     }

@@ -84,6 +84,10 @@ impl Confirming {
         self.awaited.iter().filter(move |(hash, _)| replaces(hash)).flat_map(|(_, changes)| changes).copied()
     }
 
+    pub fn awaits_an_end(&self, directory: &Directory) -> bool {
+        self.awaited_in(directory).any(|(own, _)| own.ends_account())
+    }
+
     pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) {
         let hash = revocation.hash();
         let changes = self.awaited.entry(hash).or_default();

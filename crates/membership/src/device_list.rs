@@ -101,7 +101,9 @@ impl Membership {
         let (directory, credential) = (&account.directory, &identity.credential);
         let is_disowned = directory.is_disowned(credential);
         let is_posting = self.shared.changes.is_posting_to(account.keys_topic());
-        if directory.is_admitted(credential) {
+        if self.has_ended() {
+            return DeviceStanding::Revoked;
+        } else if directory.is_admitted(credential) {
             let is_of_old_key = |revocation: &Revocation| revocation.is_handover() && revocation.is_by_user();
             // Two revocations may disown it together, though neither does alone.
             let mut disowners = directory.disowners(credential).peekable();

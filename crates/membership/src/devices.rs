@@ -10,7 +10,7 @@ use super::confirming::Ending;
 use super::group::{Goal, Group};
 use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
-use super::{Shared, Status, Vault, VaultSecret};
+use super::{Lookup, Shared, Status, Vault, VaultSecret};
 use crate::refused::OVERTAKEN;
 use tessellate_device_base::timers::{FIRST_RETRY, LONGEST_RETRY};
 
@@ -52,6 +52,20 @@ impl Membership {
         self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
         self.groups.touch_where(|group| group.info().status == Status::Joining).for_each(Group::sync);
         Ok(())
+    }
+
+    /// Gets the device into the groups where only the key has a seat. It signs nothing, and is dropped afterwards.
+    pub fn lend_recovery_key(&mut self, host: &mut impl Host, key: &RecoveryKey) -> Result<(), Error> {
+        self.shared.account.lent_key = Some((self.check_key(key)?.clone(), host.clock().now));
+        self.groups.touch_where(|group| !group.is_seated()).for_each(Group::try_secrets_again);
+        Ok(())
+    }
+
+    /// Whether the device would know of a replacement of the recovery key. A user who has yet to reach relays has none.
+    pub fn knows_current_key(&self) -> bool {
+        let (account, topic) = (&self.shared.account, self.shared.account.keys_topic());
+        self.is_connected && !self.shared.stale.contains(&topic)
+            || account.is_of_new_user && self.shared.unread.contains(&topic)
     }
 
     /// Refuses a key that, as far as the device knows, would start no device of this user.
@@ -154,7 +168,7 @@ impl Membership {
         if self.reported_standing == DeviceStanding::Linking {
             self.report_standing();
         }
-        if self.reported_standing.is_turned_down() {
+        if self.reported_standing.is_turned_down() || self.has_ended() {
             let why = Refused(self.reported_standing.to_string());
             for group in self.groups.touch_where(Group::is_joining_by_link) {
                 group.refuse_joins(&mut self.shared.with(host), &why);
@@ -259,6 +273,12 @@ impl Membership {
     pub fn judge_key(&self, key: &RecoveryKey) -> Option<Result<(), Error>> {
         let is_read = !self.shared.stale.contains(&self.shared.account.keys_topic());
         self.check_took_over(&key.0.credential).filter(|verdict| verdict.is_ok() || is_read)
+    }
+
+    /// The same, but it takes a lookup of the user that has begun since the call to turn a key down. The device may be
+    /// cut off or behind without knowing.
+    pub fn judge_key_after(&self, key: &RecoveryKey, lookup: &Lookup) -> Option<Result<(), Error>> {
+        self.judge_key(key).filter(|verdict| verdict.is_ok() || lookup.is_answered())
     }
 
     /// Relays endorse nothing that such a key signs. `None` while its replacement is locked and undecided.

@@ -1,68 +1,93 @@
 //! Ending the user's account.
 //!
-//! The device first leaves every group, since no device of an ended user could. A leave waits for another member, so it
-//! takes the user's other devices out by itself. It then has relays confirm a revocation of the whole account, as they
-//! would one of a device.
+//! Until the device publishes the end, it destroys nothing and keeps the signed end only in memory. So a refusal leaves
+//! all as it was, and neither a restart nor a backup can carry the request out later. Whatever comes afterwards follows
+//! from the proof alone: relays bring that to the user's groups, and each device [departs](Group::depart) from its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use tessellate_group::{Action, Revocation, Roster};
-use tessellate_wire::{GroupId, UserId};
+use tessellate_device_base::timers::{FIRST_RETRY, LONGEST_RETRY};
+use tessellate_group::{Action, Reason, Revocation};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Time, Topic, decode};
 
 use super::changes::Part;
-use super::group::Group;
-use super::{Asked, Change, ChangeId, Error, Host, Lookup, Membership, RecoveryKey, Refused};
+use super::group::{Group, WayOut};
+use super::refused::DELETION_INTERRUPTED;
+use super::retry::Retry;
+use super::{Asked, ChangeId, Error, Host, Lookup, Membership, RecoveryKey, Refused, Shared};
 use crate::rows::Table;
 
-#[derive(Serialize, Deserialize)]
+/// A deletion that the app has asked this device for. Only its id is stored.
 pub(super) struct Ending {
+    change: ChangeId,
+    /// `None` once the end is published, and after a restart.
+    preparation: Option<Preparation>,
+}
+
+struct Preparation {
     revocation: Revocation,
-    #[serde(skip)]
+    lookup: Lookup,
+    synced: BTreeSet<GroupId>,
+    /// The groups in which work from before the call is unsaved.
+    sending: BTreeSet<GroupId>,
+}
+
+/// What a device whose user has ended knows of the proof, since the store was opened.
+#[derive(Default)]
+pub(super) struct Proof {
+    /// Relays hold it. They may have lost it since the last start, or never have got it.
+    is_saved: bool,
+    /// The device that has ended the user has had its time to depart.
+    is_erased: bool,
+    /// The deletion is this device's, so it takes the user's others out. They would otherwise remove each other.
+    pub is_own: bool,
+    is_acted_on: bool,
     lookup: Option<Lookup>,
-    /// The groups that it has looked at since the store was opened, each with whether it has asked to go.
-    #[serde(skip)]
-    groups: BTreeMap<GroupId, bool>,
-    /// Those in which it has asked to take the user's other devices out.
-    #[serde(skip)]
-    unseated: BTreeSet<GroupId>,
+    retry: Retry,
+}
+
+impl Proof {
+    pub fn calls_for_departure(&self) -> bool {
+        self.is_saved && (self.is_own || self.is_erased)
+    }
 }
 
 impl Ending {
-    pub fn load(host: &dyn Host) -> Option<(ChangeId, Ending)> {
-        host.rows().all(Table::Ending).into_iter().next()
+    pub fn load(host: &dyn Host) -> Option<Ending> {
+        let key = host.rows().keys(&Table::Ending.key()).pop()?;
+        Some(Ending { change: decode(&key[1..]).ok()?, preparation: None })
     }
 }
 
 impl Membership {
-    /// Leaves every group, deletes those that have no other member, and ends the user for good. It is refused, before
-    /// anything has changed, if the user is the last admin of a group with other members. While the change waits, the
-    /// same call returns it again.
+    /// Ends the user for good, and then leaves every group and deletes those that have no other member. It is refused,
+    /// and changes nothing, if the user is the last admin of a group with other members, or if the device stops before
+    /// it has published the end. While the change waits, the same call returns it again.
     pub fn delete_account(&mut self, host: &mut impl Host, key: &RecoveryKey) -> Result<ChangeId, Error> {
-        if key.user() != self.identity().user() || !self.has_ended() {
+        let user = self.identity().user();
+        if key.user() != user || !self.has_ended() {
             self.check_key(key)?;
             self.require_active()?;
             self.check_rules_for(host, &Action::Undelete, "an account can be deleted")?;
             // It gets the device into the groups where only the key has a seat.
             self.shared.account.lent_key = Some((key.0.clone(), host.clock().now));
         }
-        let mut waiting =
-            self.changes().filter(|it| it.outcome.is_none() && it.asked == Asked::DeleteAccount);
-        if let Some(change) = waiting.next().map(|it| it.id) {
-            return Ok(change);
+        let is_published = self.is_end_published();
+        let Shared { changes, lookups, .. } = &mut self.shared;
+        let ending = self.ending.get_or_insert_with(|| {
+            let change = changes.start(host, None, Asked::DeleteAccount);
+            changes.add_part(host, change);
+            host.rows_mut().put(Table::Ending.of(&change), &());
+            Ending { change, preparation: None }
+        });
+        if !is_published && ending.preparation.is_none() {
+            let (revocation, lookup) = (Revocation::of_account(&key.0), lookups.want_for_app(user));
+            let writable = self.groups.iter().filter(|group| group.is_seated()).map(Group::id);
+            let sending = writable.filter(|group| host.is_sending(*group)).collect();
+            ending.preparation = Some(Preparation { revocation, lookup, synced: BTreeSet::new(), sending });
         }
-        drop(waiting);
-        let change = self.shared.changes.start(host, None, Asked::DeleteAccount);
-        self.shared.changes.add_part(host, change);
-        let ending = Ending {
-            revocation: Revocation::of_account(&key.0),
-            lookup: None,
-            groups: BTreeMap::new(),
-            unseated: BTreeSet::new(),
-        };
-        host.rows_mut().put(Table::Ending.of(&change), &ending);
-        self.ending = Some((change, ending));
-        Ok(change)
+        Ok(ending.change)
     }
 
     /// Whether the user has deleted its account, as far as the device knows. The device then counts as revoked.
@@ -70,94 +95,149 @@ impl Membership {
         self.shared.account.directory.ending().is_some()
     }
 
+    /// Whether relays hold the proof of that, and the device has nothing left to do about it.
+    pub fn is_end_settled(&self) -> bool {
+        self.shared.account.proof.is_acted_on
+            && self.ending.is_none()
+            && !self.groups.any(Group::is_departing)
+    }
+
+    /// Whether work in the group must wait until the user's other devices are out. Earlier work is saved before the end.
+    pub(super) fn is_ending_in(&self, group: GroupId) -> bool {
+        let is_sending = |it: &Preparation| it.sending.contains(&group);
+        let ending = self.ending.as_ref().filter(|_| !self.shared.account.proof.is_own);
+        ending.is_some_and(|it| !it.preparation.as_ref().is_some_and(is_sending))
+    }
+
     /// A relay says that the user's directory is erased. Only a lookup can prove that.
     pub fn handle_directory_gone(&mut self) {
         let user = self.identity().user();
+        if !std::mem::replace(&mut self.shared.account.proof.is_erased, true) {
+            self.groups.touch_where(Group::is_seated).for_each(drop);
+        }
         if !self.has_ended() {
             self.shared.account.handing_back.doubt(&mut self.shared.lookups, user);
         }
     }
 
+    /// Relays have saved this record of the user's directory.
+    pub(super) fn handle_directory_saved(&mut self, digest: Hash) {
+        let (topic, account) = (self.shared.account.keys_topic(), &mut self.shared.account);
+        account.proof.is_saved |=
+            account.directory.ending().is_some_and(|it| Record::digest(&topic, it) == digest);
+    }
+
+    /// Sees to it that relays hold the proof of the user's end. Returns when to be called again.
+    pub(super) fn advance_proof(&mut self, host: &mut dyn Host) -> Option<Time> {
+        self.has_ended().then_some(())?;
+        let (user, topic) = (self.identity().user(), self.shared.account.keys_topic());
+        // Relays erase both, and nothing in them counts any more.
+        [topic, Topic::Inbox(user)].into_iter().for_each(|mail| self.handle_mail_read(mail));
+        let Shared { account, changes, lookups, .. } = &mut self.shared;
+        let proof = &mut account.proof;
+        let answered = proof.lookup.take_if(|lookup| lookup.is_answered());
+        proof.is_saved |=
+            answered.is_some_and(|it| it.directory.get().is_some_and(|it| it.ending().is_some()));
+        let is_own = self.ending.is_some();
+        if proof.is_saved && (!proof.is_acted_on || is_own && !proof.is_own) {
+            (proof.is_acted_on, proof.is_own) = (true, is_own);
+            self.groups.touch_where(Group::is_seated).for_each(drop);
+        }
+        if proof.is_saved || proof.lookup.is_some() || changes.is_posting_to(topic) {
+            return None;
+        }
+        if proof.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            proof.lookup = Some(lookups.want_for_app(user));
+            account.handing_back.doubt(lookups, user);
+        }
+        Some(proof.retry.at())
+    }
+
     /// Returns whether there are groups to advance again.
     pub(super) fn advance_ending(&mut self, host: &mut impl Host) -> bool {
-        let Some((change, mut ending)) = self.ending.take() else { return false };
-        let before = (ending.groups.clone(), ending.unseated.len());
-        let part = match self.leave_everything(host, &mut ending) {
-            _ if self.has_ended() => Part::Done,
-            Ok(false) => {
-                let has_asked = ending.groups != before.0 || ending.unseated.len() != before.1;
-                self.ending = Some((change, ending));
-                return has_asked;
-            }
-            Ok(true) => {
-                let shared = &mut self.shared;
-                shared.account.publish_revocation(host, &mut shared.changes, ending.revocation, Some(change));
-                Part::Done
-            }
-            Err(error) => Part::Refused(Refused(error.to_string())),
+        let Some(mut ending) = self.ending.take() else { return false };
+        let (change, stamp) = (ending.change, self.groups.stamp());
+        let part = match ending.preparation.take() {
+            _ if self.has_ended() => (self.shared.account.proof.is_own
+                && !self.groups.any(Group::is_departing))
+            .then_some(Part::Done),
+            Some(mut preparation) => match self.prepare_end(host, &mut preparation) {
+                Ok(true) => {
+                    let Shared { account, changes, .. } = &mut self.shared;
+                    account.publish_revocation(host, changes, preparation.revocation, Some(change));
+                    None
+                }
+                Ok(false) => {
+                    ending.preparation = Some(preparation);
+                    None
+                }
+                Err(error) => Some(Part::Refused(Refused(error.to_string()))),
+            },
+            None if self.is_end_published() => None,
+            // If relays have refused the end, the change has that reason already.
+            None => Some(Part::Refused(Refused(DELETION_INTERRUPTED.into()))),
         };
+        let Some(part) = part else {
+            self.ending = Some(ending);
+            return self.groups.stamp() != stamp;
+        };
+        if matches!(part, Part::Refused(_)) {
+            for group in self.groups.touch_where(Group::is_seated) {
+                group.take_back_notice(&mut self.shared.with(host));
+            }
+        }
         self.shared.account.lent_key = None;
         host.rows_mut().delete(Table::Ending.of(&change));
         self.shared.events.extend(self.shared.changes.end_part(host, change, part));
-        false
+        true
     }
 
-    /// Returns whether the user is out of every group, or relays hold its request to leave.
-    fn leave_everything(&mut self, host: &mut impl Host, ending: &mut Ending) -> Result<bool, Error> {
-        let (user, key) = (self.identity().user(), &ending.revocation.signer);
+    fn is_end_published(&self) -> bool {
+        let account = &self.shared.account;
+        self.has_ended() || account.confirming.awaits_an_end(&account.directory)
+    }
+
+    /// Returns whether the end may be published: every group can do without the user, whose work is saved.
+    fn prepare_end(&mut self, host: &mut impl Host, preparation: &mut Preparation) -> Result<bool, Error> {
+        let Preparation { revocation, lookup, synced, sending } = preparation;
         self.require_active()?;
-        let is_listed =
-            ending.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user)).is_answered();
-        if !is_listed || !self.shared.is_mail_fresh(host) || self.check_took_over(key).transpose()?.is_none()
-        {
+        sending.retain(|id| {
+            self.groups.get(*id).is_some_and(|it| it.is_seated() && !it.is_kept()) && host.is_sending(*id)
+        });
+        let is_read = lookup.is_answered() && self.shared.is_mail_fresh(host);
+        if !is_read || self.check_took_over(&revocation.signer).transpose()?.is_none() {
             return Ok(false);
-        } else if self.shared.account.directory.is_disowned(key) {
+        } else if self.shared.account.directory.is_disowned(&revocation.signer) {
             return Err(Error::Invalid(crate::DeviceStanding::KeyReplaced.to_string()));
         }
-        let mut is_in_step = true;
-        for group in self
-            .groups
-            .touch_where(|it| it.may_be_users() && !ending.groups.contains_key(&it.id()))
-            .map(look_at)
-            .collect::<Vec<_>>()
-        {
-            ending.groups.insert(group, false);
-            is_in_step = false;
-        }
-        if !is_in_step
-            || ending.groups.keys().any(|id| {
-                !self.is_in_step(*id)
-                    || self.groups.get(*id).is_some_and(|it| !it.is_seated() && it.awaits_seat())
-            })
+        let unsynced = self.groups.touch_where(|it| it.may_be_users() && !synced.contains(&it.id()));
+        let unsynced = Vec::from_iter(unsynced.map(look_at));
+        synced.extend(&unsynced);
+        let is_busy = |id: &GroupId| {
+            !self.is_in_step(*id)
+                || self.groups.get(*id).is_some_and(|it| !it.is_seated() && it.awaits_seat())
+        };
+        if !unsynced.is_empty() || !sending.is_empty() || synced.iter().any(is_busy) || host.date().is_none()
         {
             return Ok(false);
         }
-        let is_left = |group: &Group| !group.is_seated() || group.is_kept() || group.info().is_leaving;
-        let staying = ending.groups.iter().filter(|(id, _)| !self.groups.get(**id).is_none_or(is_left));
-        let mut changes = Vec::new();
-        for (id, has_asked) in Vec::from_iter(staying.map(|(id, has_asked)| (*id, *has_asked))) {
-            let change =
-                self.roster(host, id).and_then(|roster| way_out(roster, user)).filter(|_| !has_asked);
-            let why = || {
-                format!(
-                    "in group {id}: {}; name another admin or delete the group first",
-                    tessellate_group::Reason::LastAdmin
-                )
-            };
-            changes.push((id, change.ok_or_else(|| Refused(why()))?));
-        }
-        let mut is_out = changes.is_empty();
-        let deleted = BTreeSet::from_iter(changes.iter().filter(|it| it.1 == Change::Delete).map(|it| it.0));
-        for id in ending.groups.keys().filter(|id| !deleted.contains(id) && ending.unseated.insert(**id)) {
-            if let Some(group) = self.groups.touch(*id).filter(|it| it.is_seated() && !it.is_kept()) {
-                is_out &= !group.unseat_other_devices(&mut self.shared.with(host));
+        let mut unwarned = Vec::new();
+        for id in synced.iter() {
+            match self.groups.consult(*id).map(|group| group.way_out(&mut self.shared.with(host))) {
+                Some(WayOut::None) => {
+                    let why = Reason::LastAdmin;
+                    let why = format!("in group {id}: {why}; name another admin or delete the group first");
+                    return Err(Refused(why).into());
+                }
+                Some(WayOut::AfterNotice) => unwarned.push(*id),
+                Some(WayOut::Open) | None => {}
             }
         }
-        for (id, change) in changes {
-            self.change(host, id, change)?;
-            ending.groups.insert(id, true);
+        for id in &unwarned {
+            let group = self.groups.touch(*id).expect("it has just been consulted");
+            group.give_notice(&mut self.shared.with(host), true);
         }
-        Ok(is_out)
+        Ok(unwarned.is_empty())
     }
 }
 
@@ -165,12 +245,4 @@ fn look_at(group: &mut Group) -> GroupId {
     group.try_secrets_again();
     group.sync();
     group.id()
-}
-
-/// `None` for the last admin of other members.
-fn way_out(roster: &Roster, user: UserId) -> Option<Change> {
-    match roster.users().all(|(other, _)| other == user) {
-        true => Some(Change::Delete),
-        false => roster.may_leave(user).then_some(Change::Leave),
-    }
 }

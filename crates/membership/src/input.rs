@@ -117,6 +117,9 @@ impl Membership {
         // Relays erase a directory only once they have saved its end.
         let result = if result == Err(Refusal::Gone) && self.has_ended() { Ok(()) } else { result };
         if topic == self.shared.account.keys_topic() {
+            if result.is_ok() {
+                self.handle_directory_saved(digest);
+            }
             if let Err(refusal) = &result {
                 self.was_mail_refused = *refusal != Refusal::BadCredential;
                 if self.shared.account.directory.withdraw_code(digest) {

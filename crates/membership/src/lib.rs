@@ -76,7 +76,7 @@ pub struct Membership {
     groups: Groups,
     unsent: BTreeMap<ChangeId, Unsent>,
     replacements: BTreeMap<ChangeId, Replacement>,
-    ending: Option<(ChangeId, ending::Ending)>,
+    ending: Option<ending::Ending>,
 
     upkeep_at: Time,
     is_connected: bool,
@@ -150,7 +150,7 @@ impl Membership {
                 group.reclaim_seat(&mut self.shared.with(host));
             }
         }
-        self.devices_at = self.advance_devices(host);
+        self.devices_at = [self.advance_proof(host), self.advance_devices(host)].into_iter().flatten().min();
         let first_unsent = self.first_unsent();
         if std::mem::replace(&mut self.shared.first_unsent, first_unsent)
             .is_some_and(|it| Some(it) != first_unsent)

@@ -1,9 +1,10 @@
 //! Taking a user out of every group that this user owns, as one change.
 //!
-//! Only the request is stored. Each group works out from its roster what is left to do, so a restart, a repeated call
-//! and a second device all come to the same.
+//! The call stores a removal in each group that the device knows to be owned. That keeps its order among the app's
+//! calls, holds back the device's edits, and takes effect once, like any other. The device's rosters may be months old,
+//! so it gives way only to an add that is dated after the call. Groups that the device learns of later get one then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{GroupId, UserId};
@@ -21,6 +22,12 @@ pub(super) struct Offboardings(pub BTreeMap<ChangeId, Offboarding>);
 pub(super) struct Offboarding {
     pub user: UserId,
     pub successor: Option<UserId>,
+    /// By [`Host::own_date`]. Release 0.8 dated only the change.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub asked_on: Option<u64>,
+    /// The groups that got their removal at the call.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    owned: BTreeSet<GroupId>,
     #[serde(skip)]
     lookups: Vec<Lookup>,
     /// The groups that are left. `None` until both users are known to exist, and the inbox has been read.
@@ -46,7 +53,8 @@ impl Offboardings {
 
 impl Membership {
     /// Removes the user from every group that this user owns. Where that leaves no admin but the owner, the successor
-    /// becomes one, and is added if need be. While the change waits, the same call returns it again.
+    /// becomes one, and is added if need be. While the change waits, the same call returns it again, and
+    /// counts from then.
     pub fn offboard(
         &mut self,
         host: &mut impl Host,
@@ -57,16 +65,24 @@ impl Membership {
         if user == self.identity().user() || Some(user) == successor {
             return Err(Error::Invalid("the user who goes can be neither this one nor the successor".into()));
         }
-        let (changes, open) = (&mut self.shared.changes, &mut self.shared.offboardings.0);
-        if let Some((change, _)) = open.iter().find(|(_, it)| (it.user, it.successor) == (user, successor)) {
-            return Ok(*change);
+        let (own, context) = (self.identity().user(), &mut self.shared.with(host));
+        let waiting =
+            context.offboardings.0.iter().find(|(_, it)| (it.user, it.successor) == (user, successor));
+        let change = waiting.map(|(change, _)| *change).unwrap_or_else(|| {
+            let change = context.changes.start(context.host, None, Asked::Offboard { user, successor });
+            context.changes.add_part(context.host, change);
+            change
+        });
+        let mut owned = BTreeSet::new();
+        for group in self.groups.touch_where(|it| it.is_seated() && it.info().owner == Some(own)) {
+            group.begin_offboarding(context, change, user, group.info().epoch);
+            owned.insert(group.id());
         }
-        let change = changes.start(host, None, Asked::Offboard { user, successor });
-        changes.add_part(host, change);
+        let (asked_on, lookups) = (Some(context.host.own_date()), Vec::new());
         let offboarding =
-            Offboarding { user, successor, lookups: Vec::new(), visits: None, has_found_owned: false };
-        host.rows_mut().put(Table::Offboardings.of(&change), &offboarding);
-        open.insert(change, offboarding);
+            Offboarding { user, successor, asked_on, owned, lookups, visits: None, has_found_owned: false };
+        context.host.rows_mut().put(Table::Offboardings.of(&change), &offboarding);
+        context.offboardings.0.insert(change, offboarding);
         Ok(change)
     }
 
@@ -96,18 +112,27 @@ impl Membership {
             }
             let checked = match refusal {
                 Some(error) => Err(Refused(error.to_string())),
-                None if is_ready && it.lookups.iter().all(Lookup::is_answered) => {
-                    it.lookups.iter().try_for_each(Lookup::require_user)
-                }
+                None if is_ready && it.lookups.iter().all(Lookup::is_answered) => it.lookups[0]
+                    .require_known()
+                    .and(it.lookups[1..].iter().try_for_each(Lookup::require_user)),
                 None => continue,
             };
             match checked {
                 Ok(()) => {
                     self.groups.unpark_all(host);
                     let groups = self.groups.touch_where(Group::may_be_owned);
-                    it.visits = Some(groups.map(|group| (group.id(), Visit::default())).collect());
+                    it.visits = Some(
+                        groups
+                            .map(|group| (group.id(), Visit::new(it.owned.contains(&group.id()))))
+                            .collect(),
+                    );
                 }
-                Err(why) => self.end_offboarding(host, change, Part::Refused(why)),
+                Err(why) => {
+                    for group in self.groups.touch_where(|group| group.removal_for(change).is_some()) {
+                        group.drop_removals(&mut self.shared.with(host), change, |_| true);
+                    }
+                    self.end_offboarding(host, change, Part::Refused(why))
+                }
             }
         }
     }

@@ -48,7 +48,6 @@ impl Membership {
         self.check_owners_allowed(host)?;
         let own = self.identity().user();
         let roster = self.roster(host, group).ok_or(Error::NotMember)?;
-        // The add would stand without the rest.
         if roster.owner().is_some_and(|owner| owner != own && owner != user) {
             return Err(Refused::from(Reason::NotOwner).into());
         }
@@ -69,6 +68,12 @@ impl Membership {
 }
 
 impl Lookup {
+    /// Like [`Self::require_user`], but the user may have deleted its account.
+    pub(super) fn require_known(&self) -> Result<(), Refused> {
+        let has_ended = self.directory.get().is_some_and(|found| found.ending().is_some());
+        if has_ended { Ok(()) } else { self.require_user() }
+    }
+
     /// Fails unless a majority has said that the user exists.
     pub(super) fn require_user(&self) -> Result<(), Refused> {
         let exists =

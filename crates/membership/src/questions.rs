@@ -186,7 +186,7 @@ impl Membership {
     pub fn is_shutting_out(&self, group: GroupId) -> bool {
         self.unsent.values().any(|unsent| !unsent.is_lookup_refused)
             || self.first_replacement().is_some()
-            || self.ending.is_some() && !self.has_change_behind_edits(group)
+            || self.is_ending_in(group) && !self.has_change_behind_edits(group)
             || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), true))
     }
 

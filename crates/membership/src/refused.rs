@@ -27,6 +27,9 @@ const BROUGHT_BACK: &str = "a board was brought back from the trash before its p
 const LEFT_BEHIND: &str = "has yet to arrive whole in its own group";
 pub(super) const NO_OFFBOARDING: &str = "the device has no record of an offboarding with that id";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
+pub(super) const ADDED_SINCE: &str =
+    "the user has been added since this was asked; offboard it again if it must go";
+pub(super) const DELETION_INTERRUPTED: &str = "the device stopped before the account had ended, so nothing was changed; ask again with the recovery key";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
 /// This follows what cannot be done yet.
 pub(super) const NEEDS_TEAMS: &str = "only once the relays' operators have turned on the feature `teams`";
@@ -72,6 +75,8 @@ impl Refused {
             (LEFT_BEHIND, Code::Moved),
             ("the board has moved to", Code::Moved),
             ("the board has been purged", Code::Purged),
+            (ADDED_SINCE, Code::Superseded),
+            (DELETION_INTERRUPTED, Code::Superseded),
             (NOT_KEPT, Code::Superseded),
             (KEY_UNSEATED, Code::AwaitsMember),
             (BOARDS_CLOSED, Code::AwaitsMember),
@@ -83,6 +88,7 @@ impl Refused {
             (NO_OFFBOARDING, Code::NotFound),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
+            ("this device has been revoked", Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),
         ];
         let errors = [Error::Forked, Error::NeedsUpgrade, Error::UnknownDevice, Error::TooManyLinks];

@@ -109,7 +109,8 @@ impl Client {
     pub async fn sync(&self) -> Result<()> {
         let settled = |membership: &Membership| match membership.standing() {
             standing if standing.is_turned_down() => Err(Error::TurnedDown(standing)),
-            _ if membership.has_ended() => Err(Error::AccountDeleted),
+            _ if membership.is_end_settled() => Err(Error::AccountDeleted),
+            _ if membership.has_ended() => Ok(None),
             _ => Ok(membership.is_account_synced().then_some(())),
         };
         self.shared.wait_for(|state| settled(state.device.membership())).await

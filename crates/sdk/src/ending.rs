@@ -3,8 +3,10 @@
 use crate::{ChangeId, Client, RecoveryKey, Result};
 
 impl Client {
-    /// Leaves every group, deletes those that have no other member, and has relays erase the user's directory and inbox.
-    /// It cannot be undone. [`Client::outcome`] waits for the end, after which all the user's devices count as revoked.
+    /// Ends the user, leaves every group, deletes those that have no other member, and has relays erase the user's
+    /// directory and inbox. It cannot be undone. If the client is closed before it has published the end, the change is
+    /// refused and has done nothing.
+    /// [`Client::outcome`] waits for the end, after which all the user's devices count as revoked.
     pub fn delete_account(&self, key: &RecoveryKey) -> Result<ChangeId> {
         self.with_membership(|membership, host| Ok(membership.delete_account(host, key)?))
     }

@@ -42,6 +42,11 @@ impl Draft<'_> {
         let is_new = self.roster.role(user).is_none();
         if is_new {
             self.check_newcomer(user, known_epoch)?;
+            // If even its recovery key is turned away, its account has probably ended. Relays would not find it here.
+            let has_key = packages.iter().any(|package| package.kind == PackageKind::Recovery);
+            if self.rules >= 7 && has_key && self.denied.len() == packages.len() {
+                return Err(Reason::Revoked);
+            }
             self.give_role(user, role);
         }
         if is_new || self.rules >= 3 {

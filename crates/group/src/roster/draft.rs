@@ -209,6 +209,7 @@ impl<'a> Draft<'a> {
             Some(revocation) if !self.roster.is_deleted() => {
                 self.revoke(intent, revocation).map(|()| Vec::new())
             }
+            _ if self.roster.is_add_of_owner(intent) => self.add_owner(intent),
             _ => (self.check_precedence(intent))
                 .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action())),
         };
@@ -323,7 +324,7 @@ impl<'a> Draft<'a> {
     }
 
     /// A refusal changes nothing. Returns the devices left out.
-    fn apply(
+    pub(super) fn apply(
         &mut self,
         author: DeviceId,
         known_epoch: u64,
@@ -405,6 +406,8 @@ impl<'a> Draft<'a> {
             Action::Detach { board, to, inherit, members } => {
                 self.detach(author, *board, (*to, *inherit), *members)?
             }
+            Action::Notice(stands) => self.give_notice(author, *stands)?,
+            Action::Retire(end) => self.retire(author, end)?,
             Action::Adopt(board) => self.adopt(author, *board)?,
             Action::EndFollowing(follower) => self.end_following(author, *follower)?,
         }
@@ -423,10 +426,7 @@ impl<'a> Draft<'a> {
                 return Err(Reason::Owner);
             }
             self.roster.may_unmake(asker, user)?;
-            // Otherwise a demoted admin could go on letting people in.
-            let is_theirs = |device| self.roster.seat(device).is_some_and(|seat| seat.user == user);
-            let links = self.roster.invites().filter(|(_, invite)| is_theirs(invite.created_by));
-            self.take_away(links.map(|(link, _)| link).collect());
+            self.end_links_of(user);
         }
         // An admin must not fend off its demotion by confirming its own role.
         if asker != user || role != held {
@@ -435,6 +435,13 @@ impl<'a> Draft<'a> {
         self.give_role(user, role);
         self.given_roles.insert(user);
         Ok(())
+    }
+
+    /// Otherwise a demoted admin could go on letting people in.
+    pub(super) fn end_links_of(&mut self, user: UserId) {
+        let is_theirs = |device| self.roster.seat(device).is_some_and(|seat| seat.user == user);
+        let links = self.roster.invites().filter(|(_, invite)| is_theirs(invite.created_by));
+        self.take_away(links.map(|(link, _)| link).collect());
     }
 
     fn share_keys(&mut self, author: DeviceId, links: &[KeyLink]) -> Result<(), Reason> {

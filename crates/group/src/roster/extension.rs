@@ -33,6 +33,10 @@ pub(crate) struct Standing {
 pub(crate) struct Seventh {
     /// The group's first epoch under these rules or later ones.
     pub since: u64,
+    /// The admins whose accounts are about to end, each with the date at which that notice lapses.
+    pub notices: SortedMap<UserId, u64>,
+    /// The latest epochs that admitted a user, in order and with their dates. The first may stand for earlier ones.
+    pub admissions: Vec<(u64, u64)>,
 }
 
 /// What version 6 has added.

@@ -15,6 +15,7 @@ mod purges;
 mod recovery_keys;
 mod rekeying;
 mod removal;
+mod retirement;
 mod room;
 mod sorted;
 mod tenure;

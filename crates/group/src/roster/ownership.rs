@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::{Access, Draft, Roster, Seat, Subject};
-use crate::{Action, Reason, Role};
+use crate::{Action, Intent, Reason, Role};
 
 /// For how long an owner can take back a deletion.
 pub const DELETED_KEPT_S: u64 = 30 * 24 * 3600;
@@ -51,14 +51,25 @@ impl Roster {
     /// Whether the asker may take the user's role, or its place, away. A group keeps an admin besides its owner,
     /// unless the owner wills otherwise. One without a seat could not act, so it does not count.
     pub(super) fn may_unmake(&self, asker: UserId, user: UserId) -> Result<(), Reason> {
-        let is_admin = |user| self.role(user) == Some(Role::Admin);
-        let is_other = |other| other != user && Some(other) != self.owner() && is_admin(other);
         match self.owner() {
             Some(owner) if asker != user && user == owner => Err(Reason::Owner),
             Some(owner) if asker != user && asker == owner => Ok(()),
-            _ if !is_admin(user) || self.seats().any(|(_, seat)| is_other(seat.user)) => Ok(()),
+            _ if self.role(user) != Some(Role::Admin) || self.admins_besides(user).next().is_some() => Ok(()),
             _ => Err(Reason::LastAdmin),
         }
+    }
+
+    /// Once for each seat, and without the owner.
+    pub(super) fn admins_besides(&self, user: UserId) -> impl Iterator<Item = UserId> {
+        let others = self.seats().map(|(_, seat)| seat.user).filter(move |other| *other != user);
+        others.filter(|other| Some(*other) != self.owner() && self.role(*other) == Some(Role::Admin))
+    }
+
+    /// See [`crate::Renewals::for_owner`].
+    pub(super) fn is_add_of_owner(&self, intent: &Intent) -> bool {
+        self.is_on_seventh()
+            && intent.renewals.is_for_owner()
+            && matches!(intent.action(), Action::Add { .. })
     }
 
     /// A kept group stays as it was but for its keys and devices, and whom its owner removes or promotes.
@@ -88,10 +99,7 @@ impl Roster {
 impl Draft<'_> {
     /// An admin gives a group its first owner. From then on only the owner can pass it on, and stays an admin.
     pub(super) fn set_owner(&mut self, author: DeviceId, user: UserId) -> Result<(), Reason> {
-        let asker = self.roster.authorise(author, Role::Admin)?;
-        if self.roster.owner().is_some_and(|owner| owner != asker && owner != user) {
-            return Err(Reason::NotOwner);
-        }
+        self.check_may_name(author, user)?;
         self.roster.role(user).ok_or(Reason::UnknownTarget)?;
         if self.ownership()?.owner.replace(user) != Some(user) {
             self.note_change(Subject::Owner);
@@ -99,6 +107,25 @@ impl Draft<'_> {
             self.given_roles.insert(user);
         }
         Ok(())
+    }
+
+    /// One step does both, so that an outsider who cannot become the owner does not become an admin either.
+    pub(super) fn add_owner(&mut self, intent: &Intent) -> Result<Vec<(DeviceId, Reason)>, Reason> {
+        let &Action::Add { user, .. } = intent.action() else { unreachable!("the caller has checked that") };
+        self.check_precedence(intent)?;
+        self.check_may_name(intent.author(), user)?;
+        if self.roster.has_changed_since(Subject::Owner, intent.epoch()) {
+            return Err(Reason::Superseded);
+        }
+        let left_out = self.apply(intent.author(), intent.epoch(), intent.action())?;
+        self.set_owner(intent.author(), user).expect("the author may name it, and it is a member");
+        Ok(left_out)
+    }
+
+    fn check_may_name(&self, author: DeviceId, user: UserId) -> Result<(), Reason> {
+        let asker = self.roster.authorise(author, Role::Admin)?;
+        let is_anothers = self.roster.owner().is_some_and(|owner| owner != asker && owner != user);
+        if is_anothers { Err(Reason::NotOwner) } else { Ok(()) }
     }
 
     pub(super) fn delete(&mut self, author: DeviceId) -> Result<(), Reason> {

@@ -146,9 +146,11 @@ impl Draft<'_> {
     /// Gives a user, new or not, its role.
     pub(super) fn give_role(&mut self, user: UserId, role: Role) {
         match self.roster.role(user) {
-            None => [Subject::Admission(user), Subject::AnyAdmission]
-                .into_iter()
-                .for_each(|subject| self.note_change(subject)),
+            None => {
+                self.note_change(Subject::Admission(user));
+                self.note_change(Subject::AnyAdmission);
+                self.date_admission();
+            }
             Some(held) => [Role::Editor, Role::Admin]
                 .into_iter()
                 .filter(|lost| role < *lost && *lost <= held)

@@ -44,10 +44,16 @@ impl Roster {
     /// What committing the intent now would take away, if anything. It checks no signature.
     pub(super) fn intended_removal(&self, intent: &Intent) -> Option<Removal> {
         match intent.action() {
-            Action::Revoke(revocation) => self
-                .removal_by_revocation(revocation, intent.has_signed_revocation && self.heeds(intent))
-                .ok(),
+            Action::Revoke(revocation) => self.removal_by_intent(intent, revocation).ok(),
             action => self.removal(intent.author(), action)?.ok(),
+        }
+    }
+
+    fn removal_by_intent(&self, intent: &Intent, revocation: &Revocation) -> Result<Removal, Reason> {
+        let is_valid = intent.has_signed_revocation && self.heeds(intent);
+        match self.user_ended_by(intent).filter(|_| is_valid) {
+            Some(user) => Ok(self.by_own_wish(user, self.all_of(user))),
+            None => self.removal_by_revocation(revocation, is_valid),
         }
     }
 
@@ -88,8 +94,12 @@ impl Roster {
     fn removal_of_user(&self, asker: UserId, user: UserId) -> Result<Removal, Reason> {
         self.role(user).ok_or(Reason::UnknownTarget)?;
         self.may_unmake(asker, user)?;
+        Ok(self.all_of(user))
+    }
+
+    fn all_of(&self, user: UserId) -> Removal {
         let seats = self.seats_of(user).map(|(device, _)| device).collect();
-        Ok(Removal { seats, user: Some(user), ends_links: true, ..Removal::default() })
+        Removal { seats, user: Some(user), ends_links: true, ..Removal::default() }
     }
 
     fn removal_of_device(&self, author: DeviceId, device: DeviceId) -> Result<Removal, Reason> {
@@ -129,7 +139,8 @@ impl Roster {
 
     /// The intent that brings a revocation which is in force, if committing it would take a seat away.
     pub fn carry(&self, revocation: &Revocation) -> Option<Intent> {
-        let is_owed = self.seats_any_disowned_by(revocation) && !self.is_deleted();
+        let takes_any = self.seats_any_disowned_by(revocation) || self.member_ended_by(revocation).is_some();
+        let is_owed = takes_any && !self.is_deleted();
         let intent = is_owed.then(|| Intent::carrying(revocation.clone(), self))?;
         self.intended_removal(&intent).map(|_| intent)
     }
@@ -158,8 +169,9 @@ impl Seat {
 
 impl Draft<'_> {
     pub(super) fn revoke(&mut self, intent: &Intent, revocation: &Revocation) -> Result<(), Reason> {
-        let is_valid = intent.has_signed_revocation && self.roster.heeds(intent);
-        self.remove(self.roster.removal_by_revocation(revocation, is_valid)?);
+        let removal = self.roster.removal_by_intent(intent, revocation)?;
+        removal.user.into_iter().for_each(|ended| self.hand_down(ended));
+        self.remove(removal);
         Ok(())
     }
 

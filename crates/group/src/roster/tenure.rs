@@ -6,6 +6,8 @@ use tessellate_wire::{Map, UserId};
 
 use super::{Draft, Roster, SeatKind, Subject};
 
+const DATED_ADMISSIONS: usize = 256;
+
 impl Roster {
     /// The epoch since which each user that has a seat has been a member without a break. Rules before version 5 did
     /// not record that, so there it is the earliest that the roster proves.
@@ -15,6 +17,15 @@ impl Roster {
 
     pub fn joined(&self, user: UserId) -> Option<u64> {
         self.joinings_of(|other| other == user).get(&user).copied()
+    }
+
+    /// A date by which a member who joined after the epoch `known` had done so. Before version 7, and after many
+    /// later admissions, it may be long after the true one.
+    pub fn admitted_since(&self, user: UserId, known: u64) -> Option<u64> {
+        let joined = self.joined(user).or(self.admitted_by(user)).filter(|joined| *joined > known)?;
+        let keys = self.seats().map(|(_, seat)| (seat.joined, seat.keyed_unix_s));
+        let dated = self.seventh().into_iter().flat_map(|seventh| seventh.admissions.iter().copied());
+        keys.chain(dated).filter(|(epoch, date)| *epoch >= joined && *date > 0).map(|(_, date)| date).min()
     }
 
     fn joinings_of(&self, is_wanted: impl Fn(UserId) -> bool) -> Map<UserId, u64> {
@@ -65,6 +76,15 @@ impl Roster {
 }
 
 impl Draft<'_> {
+    pub(super) fn date_admission(&mut self) {
+        let dated = (self.before.epochs, self.unix_s);
+        let seventh = self.roster.standing.seventh.as_mut();
+        if let Some(all) = seventh.map(|it| &mut it.admissions).filter(|all| all.last() != Some(&dated)) {
+            all.push(dated);
+            all.drain(..all.len().saturating_sub(DATED_ADMISSIONS));
+        }
+    }
+
     /// Call it when no seat may be left to show that the member had joined by then.
     pub(super) fn note_member_in(&mut self, user: UserId, epoch: u64) {
         if self.roster.role(user).is_some()

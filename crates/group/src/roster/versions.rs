@@ -28,6 +28,7 @@ impl Action {
             | Action::Detach { .. }
             | Action::EndFollowing(_)
             | Action::Adopt(_) => 6,
+            Action::Notice(_) | Action::Retire(_) => 7,
             _ => 1,
         }
     }
@@ -119,7 +120,9 @@ impl Draft<'_> {
     }
 
     pub(super) fn take_up_seventh(&mut self) {
-        self.roster.standing.seventh = Some(Box::new(Seventh { since: self.before.epochs }));
+        self.roster.standing.seventh =
+            Some(Box::new(Seventh { since: self.before.epochs, ..Seventh::default() }));
+        self.date_admission();
     }
 
     pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_group::{Action, Outcome, Reason, SeatKind, Transition};
+use tessellate_group::{Action, Outcome, Reason, Transition};
 
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
@@ -22,18 +22,6 @@ impl Group {
             let member = self.member(context.host, context.account);
             member.is_some_and(|member| member.roster().would_unseat(&intent, device))
         });
-    }
-
-    /// The device can commit that alone. Returns whether the user has any other device or link code here.
-    pub fn unseat_other_devices(&mut self, context: &mut Context) -> bool {
-        let (user, own) = (context.account.identity().user(), context.account.identity().device());
-        let Some(member) = self.member(context.host, context.account) else { return false };
-        let others = member.roster().seats().filter(|(device, seat)| {
-            seat.user == user && *device != own && matches!(seat.kind, SeatKind::Device | SeatKind::Code)
-        });
-        let others = Vec::from_iter(others.map(|(device, _)| device));
-        others.iter().for_each(|device| self.wish(context, Goal::Act(Action::RemoveDevice(*device)), None));
-        !others.is_empty()
     }
 
     /// How many changes wait for nothing but another member.

@@ -12,7 +12,7 @@ use super::{Context, Goal, Group};
 use crate::changes::Part;
 use crate::refused::HAS_LAPSED;
 use crate::rows::Table;
-use crate::{Event, GroupInfo, Host, Refused, Status};
+use crate::{Asked, Change, Event, GroupInfo, Host, Refused, Status};
 
 /// The stored copy of what `info` has no room for.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -114,7 +114,26 @@ impl Group {
         rows.shred();
     }
 
+    /// Whether the wish adds a user whom its change is to make the owner, and the rules can do both in one step.
+    pub(super) fn is_adding_owner(&self, id: u64) -> bool {
+        let add = &self.wishes[&id];
+        let is_naming =
+            |it: &Wish| it.change == add.change && matches!(it.goal, Goal::Act(Action::SetOwner(_)));
+        matches!(add.goal, Goal::Add { .. })
+            && self.wishes.range(id..).nth(1).is_some_and(|(_, next)| is_naming(next))
+            && self.replica.as_ref().is_some_and(|it| it.member.roster().is_on_seventh())
+    }
+
     pub(super) fn prepare_for_owner(&mut self, context: &mut Context) {
+        // The add gives way with the naming that it is for.
+        let is_in_vain = |change| {
+            let asked = context.changes.ledger.get(change).map(|info| &info.asked);
+            matches!(asked, Some(Asked::Change(Change::SetOwner { .. })))
+                && context.changes.has_refused_part(change)
+        };
+        for id in self.wish_ids(|wish| wish.intent.is_none() && wish.change.is_some_and(is_in_vain)) {
+            self.end_wish(context, id, Part::Done);
+        }
         let is_naming =
             |wish: &Wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::SetOwner(_)));
         for id in self.wish_ids(is_naming) {
@@ -123,10 +142,13 @@ impl Group {
                 continue;
             }
             let is_admin = self.info().role == Some(Role::Admin);
+            let has_added = self.wishes[&id].change.is_some_and(|it| context.changes.has_committed_part(it));
             let Some(roster) = self.member(context.host, context.account).map(|it| it.roster()) else {
                 return;
             };
-            if is_admin && roster.role(user).is_none() {
+            if has_added && roster.owner() == Some(user) {
+                self.end_wish(context, id, Part::Done);
+            } else if is_admin && roster.role(user).is_none() {
                 // The add has said why.
                 self.end_wish(context, id, Part::NotAdded { user, why: Reason::UnknownTarget.into() });
             } else {

@@ -8,10 +8,11 @@ use tessellate_group::{Action, Effect, Intent, Outcome, Reason, Role, Roster, Su
 use tessellate_wire::{DeviceId, Map, UserId};
 
 use super::guest::Way;
+use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::refused::AWAY_TOO_LONG;
 use crate::rows::Table;
-use crate::{Host, Refused};
+use crate::{ChangeId, Host, Refused};
 
 impl Group {
     /// Takes in what the epoch just entered means for each wish. Returns the outcomes that it gave them, by their ids.
@@ -55,6 +56,15 @@ impl Group {
         outcomes.extend(met.into_iter().map(|id| (id, Outcome::Committed { left_out: Vec::new() })));
         for id in self.wish_ids(|wish| wish.intent.is_none() || wish.goal.is_new_link()) {
             let (group, Some(wish)) = (self.id(), self.wishes.get_mut(&id)) else { continue };
+            if wish.awaits_offboarding(context.offboardings, group) {
+                // It goes by dates, and knows only of the adds that the app has asked for before it.
+                if wish.goal.gives_way_to(user).iter().filter_map(|it| changed_by.get(it)).any(|by| *by < id)
+                {
+                    wish.known_epoch = epoch.epoch;
+                    context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
+                }
+                continue;
+            }
             let subjects = wish.goal.gives_way_to(user);
             let roster = self.replica.as_ref().map(|replica| replica.member.roster());
             let is_doomed = roster
@@ -115,11 +125,7 @@ impl Group {
         let (wish, guest) = (self.wishes.get(&id)?, self.guests.get(way)?);
         let (epoch, unix_s) =
             guest.replica.as_ref()?.member.roster().leave_of(context.account.identity().user())?;
-        let age_s = match wish.change.and_then(|change| context.changes.ledger.get(change)) {
-            // Earlier releases dated only the change.
-            Some(info) if wish.asked_on == 0 => context.host.clock().unix_s.saturating_sub(info.asked_unix_s),
-            _ => context.host.own_date().saturating_sub(wish.asked_on),
-        };
+        let age_s = age_s(context, Some(wish.asked_on).filter(|date| *date > 0), wish.change);
         let is_older = age_s > context.host.date()?.saturating_sub(unix_s);
         Some(wish.known_epoch < epoch && guest.seated_in()? <= epoch && is_older)
     }
@@ -131,8 +137,9 @@ impl Group {
 
     /// The device has skipped from the epoch `left` to a checkpoint with this roster.
     pub(super) fn weigh_skipped_epochs(&mut self, context: &mut Context, roster: &Roster, left: u64) {
-        let user = context.account.identity().user();
-        for id in self.wish_ids(|wish| wish.intent.is_none()) {
+        let (user, group) = (context.account.identity().user(), self.id());
+        let goes_by_dates = |wish: &Wish| wish.awaits_offboarding(context.offboardings, group);
+        for id in self.wish_ids(|wish| wish.intent.is_none() && !goes_by_dates(wish)) {
             let goal = &self.wishes[&id].goal;
             let may_be_taken_back = matches!(goal, Goal::Add { user, .. } if roster.role(*user).is_none())
                 && roster.may_have_removed_in_vain(left);
@@ -166,6 +173,14 @@ impl Goal {
             Goal::SetName(_) => Action::SetName { epoch: 0, sealed: Bytes::new() }.gives_way_to(asker),
             _ => Vec::new(),
         }
+    }
+}
+
+/// How long ago the app asked, by [`Host::own_date`]. Earlier releases dated only the change.
+pub(super) fn age_s(context: &Context, asked_on: Option<u64>, change: Option<ChangeId>) -> u64 {
+    match (asked_on, change.and_then(|change| context.changes.ledger.get(change))) {
+        (None, Some(info)) => context.host.clock().unix_s.saturating_sub(info.asked_unix_s),
+        _ => context.host.own_date().saturating_sub(asked_on.unwrap_or(0)),
     }
 }
 

@@ -180,6 +180,9 @@ impl Group {
                     Ok(Some(action)) if embargoed.contains(&id) => {
                         self.sign(context, id, action, &renewals.clone().with_embargo())
                     }
+                    Ok(Some(action)) if self.is_adding_owner(id) => {
+                        self.sign(context, id, action, &renewals.clone().for_owner())
+                    }
                     Ok(Some(action)) => self.sign(context, id, action, &renewals),
                     Ok(None) => {}
                     Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
@@ -233,6 +236,7 @@ impl Group {
             {
                 return Ok(None);
             }
+            wish if wish.awaits_offboarding(context.offboardings, group) => return Ok(None),
             Wish { goal: Goal::Act(action), .. } if self.is_too_old_for(action) => return Ok(None),
             Wish { goal: Goal::Act(action @ Action::Purge(boards)), trashed, .. } => {
                 let purge = crate::Purge { boards: boards.clone(), trashed: trashed.clone() };
@@ -346,7 +350,7 @@ impl Goal {
 
     pub(super) fn ends_writing(&self, own_user: UserId) -> bool {
         match self {
-            Goal::Act(Action::Leave) => true,
+            Goal::Act(Action::Leave | Action::Retire(_)) => true,
             Goal::Act(
                 Action::RemoveUser(user)
                 | Action::RemoveUserKeepingLinks(user)
@@ -438,7 +442,9 @@ impl Goal {
                 }
             }
             Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
-            Goal::Act(Action::Leave | Action::Delete) | Goal::CheckRecoveryKey => Lane::Everything,
+            Goal::Act(Action::Leave | Action::Delete | Action::Notice(_)) | Goal::CheckRecoveryKey => {
+                Lane::Everything
+            }
             Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
                 Lane::Invites
             }

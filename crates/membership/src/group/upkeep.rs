@@ -149,7 +149,7 @@ impl Group {
             && self.ask_once(context, Action::FollowRules(rules))
     }
 
-    fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {
+    pub(super) fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {
         let is_wished = |wish: &Wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action);
         let is_new = !self.upkeep.asked.contains(&action) && !self.wishes.values().any(is_wished);
         if is_new {

@@ -74,6 +74,9 @@ pub(crate) struct Wish {
     /// Of a purge: those of the change's boards that were in the trash when the app asked.
     #[serde(deserialize_with = "crate::rows::or_default")]
     pub(super) trashed: Vec<BoardKey>,
+    /// Of a removal: the offboarding that it is for, which says when it may be signed.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub(super) offboarding: Option<ChangeId>,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// What the outbox calls the record.
@@ -127,6 +130,7 @@ impl Group {
             known_epoch: self.info().epoch,
             asked_on: context.host.own_date(),
             trashed: Vec::new(),
+            offboarding: None,
             intent: None,
             digest: None,
             is_posted: false,
@@ -177,6 +181,9 @@ impl Group {
         self.confirm_seat(context);
         self.check_recovery_key(context);
         self.sign_wishes(context);
+        while self.depart(context) {
+            self.sign_wishes(context);
+        }
         // A revocation that another has brought first frees no seat, and so would wait for the allowance.
         if self.is_revoking() && self.awaits_allowance(context.host.clock().unix_s) {
             let met: Vec<_> = self.wishes.keys().copied().filter(|id| self.is_already_met(*id)).collect();
@@ -448,8 +455,16 @@ impl Group {
         self.wishes.iter().filter(|(_, wish)| wanted(wish)).map(|(id, _)| *id).collect()
     }
 
+    /// Drops it without an outcome.
+    pub(super) fn forget_wish(&mut self, host: &mut dyn Host, id: u64) -> Option<Wish> {
+        let wish = self.wishes.remove(&id)?;
+        wish.withdraw(host, self.id());
+        host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));
+        Some(wish)
+    }
+
     pub(super) fn end_wish(&mut self, context: &mut Context, id: u64, part: Part) {
-        let Some(wish) = self.wishes.remove(&id) else { return };
+        let Some(wish) = self.forget_wish(context.host, id) else { return };
         let passed = self.replica.as_ref().filter(|_| matches!(part, Part::Done | Part::Committed { .. }));
         let part = passed
             .and_then(|held| wish.goal.shortfall(held.member.roster(), context.account))
@@ -457,13 +472,12 @@ impl Group {
         if wish.was_forestalled || matches!(part, Part::Committed { .. } | Part::PartlyAdded { .. }) {
             self.handle_added(context, id, &wish);
         }
+        self.report_to_offboarding(context, &wish, &part);
         self.pass_to_followers(context, &wish, &part);
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
             self.rebase_joins_after(context.host, id);
         }
-        wish.withdraw(context.host, self.id());
-        context.host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));
         context
             .events
             .extend(wish.change.and_then(|change| context.changes.end_part(context.host, change, part)));

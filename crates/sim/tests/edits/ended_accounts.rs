@@ -145,11 +145,16 @@ fn a_relay_that_was_away_or_has_lost_its_disk_brings_nothing_back() {
     world.settle();
 }
 
-fn play(seed: u64) {
+/// The faults begin at once, or when the end has been published.
+fn play(seed: u64, is_published: bool) {
     let rng = &mut Rng::seed_from_u64(seed);
     let (mut world, [ann, eve], group, key) = with_leaver(seed);
     let change = world.delete_account(eve, &key).unwrap();
     world.run_for(ms(50));
+    if is_published {
+        world.run_until("it is published", |world| !world.device(eve).membership().is_account_settled());
+        world.run_for(ms(50));
+    }
     for _ in 0..30 {
         let place = *world.places().choose(rng).unwrap();
         match rng.random_range(0..8) {
@@ -162,14 +167,21 @@ fn play(seed: u64) {
         world.run_for(ms(rng.random_range(0..200)));
     }
     world.settle();
-    world.run_until("it has ended", |world| {
-        world.device(eve).membership().change_info(change).is_some_and(|it| it.outcome.is_some())
-    });
+    let outcome = |world: &World| world.device(eve).membership().change_info(change)?.outcome.clone();
+    world.run_until("it has ended", |world| outcome(world).is_some());
+    if let Some(Err(why)) = outcome(&world) {
+        assert!(!is_published && why.0.contains("ask again with the recovery key"), "seed {seed}: {why}");
+        assert!(!has_ended(&world, eve) && is_listed(&mut world, ann, group, eve), "seed {seed}");
+        let again = world.delete_account(eve, &key).unwrap();
+        world.await_outcome(eve, again).unwrap();
+    }
     world.settle();
     assert!(has_ended(&world, eve) && !is_listed(&mut world, ann, group, eve), "seed {seed}");
 }
 
 #[test]
 fn a_deletion_outlasts_restarts_and_faults() {
-    (0..16).into_par_iter().for_each(play);
+    (0..16)
+        .into_par_iter()
+        .for_each(|seed| [false, true].into_iter().for_each(|is_published| play(seed, is_published)));
 }

@@ -68,9 +68,12 @@ impl<S: Store> Owner<S> {
             // By now its maker has its receipts.
             self.bury_if_ended(user, directory);
         }
-        let revocations: Vec<_> = in_force()
-            .filter_map(|(known, is_confirmed)| (is_confirmed || takes_all).then_some(known))
-            .collect();
+        let is_due = |(known, is_confirmed): &(&Revocation, bool)| match known.ends_account() {
+            // Its maker first takes the other devices out, and then saves the work that has waited for that.
+            true => *is_confirmed && takes_all,
+            false => *is_confirmed || takes_all,
+        };
+        let revocations = Vec::from_iter(in_force().filter(is_due).map(|(known, _)| known));
         if revocations.is_empty() {
             return;
         }

@@ -1,8 +1,10 @@
 //! Groups that a company owns.
 
 mod deletion;
+mod ended_users;
 mod offboarding;
 mod seeded;
+mod stale_calls;
 
 use tessellate_device::membership::{Change, Enrolment, Error, Role, Status};
 use tessellate_group::Reason;

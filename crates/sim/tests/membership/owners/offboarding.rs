@@ -15,7 +15,7 @@ pub fn offboard(world: &mut World, owner: Dev, user: UserId, successor: UserId) 
     asked.unwrap()
 }
 
-fn role(world: &mut World, device: Dev, group: GroupId, user: UserId) -> Option<Role> {
+pub fn role(world: &mut World, device: Dev, group: GroupId, user: UserId) -> Option<Role> {
     world.roster(device, group).into_iter().find(|member| member.user == user).map(|member| member.role)
 }
 

@@ -1,0 +1,13 @@
+# An old offboarding removed a user who had been added again
+
+**Found by** a model tester, on the real programs.
+
+**How it showed.** A backup of the owner's device, or one that returned late, removed the user a second time without a word.
+
+**Cause.** The store held only the two users, and each group made a fresh removal at its newest epoch.
+
+**Fix.** [The call stores a removal in each owned group](../calls-of-many-steps.md), so a backup knows its own. It gives way to an admission that is dated after the call, and reports that.
+
+**Tests.** `a_backup_does_not_offboard_a_user_who_was_added_again`, `a_late_device_reports_an_add_after_its_call_and_overrides_one_before`, `so_does_a_device_that_had_no_seat_at_its_call` and `an_offboarding_keeps_its_place_among_the_owners_adds`, in `crates/sim/tests/membership/owners/stale_calls.rs`.
+
+**Cost.** The call writes one row for each owned group. A roster holds up to 256 dates, which is about 2 kB.
