@@ -246,6 +246,10 @@ impl<S: Store> Host for Context<S> {
         self.link.reachable()
     }
 
+    fn has_open_board(&self, group: GroupId) -> bool {
+        self.link.open_boards().iter().any(|board| board.group == group)
+    }
+
     fn is_uploading(&self) -> bool {
         self.carrier.is_uploading(self.clock.now)
     }

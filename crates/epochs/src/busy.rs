@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tessellate_consensus::{Acceptor, Assents};
 use tessellate_group::Roster;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
-use tessellate_wire::{DeviceId, GroupId, NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{DeviceId, GroupId, NodeId, RelayId, RelaySet, Time, UserId};
 
 use super::acceptor_row::AcceptorRow;
 use super::clearance::Clearance;
@@ -46,7 +46,9 @@ pub struct Busy {
     pub pool: Pool,
     pub turns: Turns,
     pub merging: Merging,
-    /// `None` once the group can be dropped from memory.
+    /// It is in line for one of the node's [places](crate::places).
+    pub awaits_place: bool,
+    /// `None` once the group can be dropped from memory, unless it is in that line.
     pub wake_at: Option<Time>,
     touched_at: Time,
 }
@@ -89,6 +91,7 @@ impl Busy {
             pages: Pages::default(),
             pool,
             merging: Merging::default(),
+            awaits_place: false,
             wake_at: None,
             touched_at: now,
             row,
@@ -104,20 +107,38 @@ impl<H: Host> Group<'_, H> {
         if self.now < linger_until || self.learner.is_working {
             self.wake_by(if self.now < linger_until { linger_until } else { self.now + LINGER });
         }
-        if self.is_forked || !self.memory.owns(self.id) {
-            return;
+        let has_waited = std::mem::take(&mut self.awaits_place);
+        let is_voting = !self.is_forked && self.memory.owns(self.id);
+        if is_voting {
+            self.tend_parts(has_waited);
         }
+        if !self.awaits_place {
+            self.load.places.leave_line(self.id);
+        }
+        if !(is_voting && (self.is_committing() || self.finishing.is_proposing())) {
+            self.load.places.release(self.id);
+        }
+    }
+
+    /// Whether a ballot may begin, for this user. If not, the group is tended again when it may.
+    pub fn take_place(&mut self, user: Option<UserId>) -> bool {
+        let has_place = self.load.places.take(self.id, user, self.now);
+        self.awaits_place |= !has_place;
+        has_place
+    }
+
+    fn tend_parts(&mut self, has_waited: bool) {
         self.tend_learning();
         self.tend_merging();
         self.tend_suspension();
         self.tend_voting();
-        self.tend_finishing();
+        self.tend_finishing(has_waited);
         self.tend_inquiry();
         self.tend_release();
         self.tend_pages();
         self.tend_welcomes();
         self.tend_holds();
-        self.tend_turns();
+        self.tend_turns(has_waited);
     }
 
     pub fn touch(&mut self) {

@@ -74,21 +74,23 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    pub fn tend_finishing(&mut self) {
+    pub fn tend_finishing(&mut self, has_waited: bool) {
         let vote = self.row.acceptor.state().voted.first().filter(|_| !self.finishing.is_needless);
         let Some(vote) = vote.cloned() else { return };
-        self.wake_by(self.now + ASK_AGAIN_AFTER);
         self.merging.is_wanted |= !self.is_recovered();
         let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
         if !self.is_recovered() || answering + 1 < MAJORITY {
             (self.finishing.proposer, self.finishing.able_since) = (None, None);
-        } else if self.finishing.is_proposing() || self.begin_finishing() {
+        } else if self.finishing.is_proposing() || self.begin_finishing(has_waited) {
             while self.take_step(&vote) {}
+        }
+        if !self.awaits_place {
+            self.wake_by(self.now + ASK_AGAIN_AFTER);
         }
     }
 
     /// Returns false if it is too soon. The voters take turns, so that they do not duel.
-    fn begin_finishing(&mut self) -> bool {
+    fn begin_finishing(&mut self, has_waited: bool) -> bool {
         let finishing = &mut self.busy.finishing;
         let wait = FINISH_AFTER * (1 << finishing.attempts.min(MOST_DOUBLINGS));
         let able_since = *finishing.able_since.get_or_insert(self.now);
@@ -98,10 +100,12 @@ impl<H: Host> Group<'_, H> {
         if !self.is_due(quiet_at) {
             return false;
         }
-        // A peer may simply have the epoch.
-        self.probe();
+        if !has_waited {
+            // A peer may simply have the epoch.
+            self.probe();
+        }
         let place = self.host.id().relay.index() as u32 + 1;
-        if !self.is_due(quiet_at + ASK_AGAIN_AFTER * place + self.host.own_lag()) {
+        if !self.is_due(quiet_at + ASK_AGAIN_AFTER * place + self.host.own_lag()) || !self.take_place(None) {
             return false;
         }
         let (key, stream) = (self.host.signer().secret.clone(), StreamId(self.host.rng().random()));

@@ -47,6 +47,8 @@ pub trait Host {
     fn lag(&self, peer: NodeId) -> Duration;
     /// How much longer than usual this node takes to get to an answer.
     fn own_lag(&self) -> Duration;
+    /// How long work now waits here, or at the peers that a ballot needs if that is longer.
+    fn owners_wait(&self) -> Duration;
     /// Whether any majority that answers for the group has a slow disk.
     fn has_slow_majority(&self, group: GroupId) -> bool;
     /// May be lost, repeated or reordered.

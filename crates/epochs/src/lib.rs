@@ -28,6 +28,7 @@ mod load;
 mod memory;
 mod merging;
 mod pages;
+mod places;
 mod pool;
 mod purges;
 pub mod rehearsals;
@@ -453,10 +454,16 @@ impl Epochs {
         for group in due {
             self.with_group(host, group, |group| group.tend());
         }
+        let job_time = self.load.job_time();
+        self.load.places.review(now, || host.owners_wait().max(job_time));
+        while let Some(group) = self.load.places.grant(now) {
+            self.visit(host, group, |_| {});
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.timers.first().map(|(at, _)| *at).into_iter().chain(self.sweep.deadline()).min()
+        let first = self.timers.first().map(|(at, _)| *at);
+        [first, self.sweep.deadline(), self.load.places.deadline()].into_iter().flatten().min()
     }
 
     /// The node drains this after every other call, before it takes another record.
@@ -557,8 +564,8 @@ impl Epochs {
         }
         self.suspended.extend(std::mem::take(&mut busy.suspension.is_new).then_some(id));
         self.questions.extend(busy.clearance.questions.drain(..));
-        if let Some(at) = busy.wake_at {
-            self.timers.insert((at, id));
+        self.timers.extend(busy.wake_at.map(|at| (at, id)));
+        if busy.wake_at.is_some() || busy.awaits_place {
             self.busy.insert(id, busy);
         } else if self.busy.is_empty() {
             self.busy.shrink_to_fit();

@@ -9,11 +9,14 @@ use tessellate_wire::ids::RELAYS;
 
 use tessellate_relay_base::timers::PAUSE;
 
+use crate::places::Places;
+
 /// With this many jobs unfinished, the node starts no new group and prompts no new committer.
 const MAX_JOBS: usize = 128;
 
 #[derive(Default)]
 pub struct Load {
+    pub places: Places,
     jobs: usize,
     /// A moving average of the time from starting a job to hearing its result.
     job_time: Duration,

@@ -16,6 +16,10 @@ impl Link {
         self.open_boards.sort_unstable();
     }
 
+    pub fn open_boards(&self) -> &[BoardId] {
+        &self.open_boards
+    }
+
     /// Where a standby should be, if one is wanted and there is none in the right place.
     pub(super) fn standby_relay(&self, now: Time) -> Option<RelayId> {
         let is_due = self.standby_at.is_some_and(|at| at <= now) || self.follows_until(now).is_some();

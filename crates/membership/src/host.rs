@@ -64,6 +64,8 @@ pub trait Host {
     fn post(&mut self, topic: Topic, record: Bytes);
     /// Takes a posted record out of the outbox, if it is still there.
     fn withdraw(&mut self, topic: Topic, digest: Hash);
+    /// Whether the app shows one of the group's boards.
+    fn has_open_board(&self, group: GroupId) -> bool;
     /// Whether an edit or attachment to the board is unsaved. If so, the group is synced once none is.
     fn is_sending(&mut self, group: GroupId) -> bool;
     /// Whether work in the group waits for a removal that the device has asked for.

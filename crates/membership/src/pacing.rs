@@ -1,7 +1,7 @@
-//! Changing a user's devices in a few of its groups at a time, and creating a few groups at a time.
+//! Working in a few of the device's groups at a time.
 //!
-//! A revocation or a link code needs a commit in every group. Thousands at once would make every answer late, and
-//! each late one is asked for again.
+//! A revocation, a link code or a sign-in needs a commit in every group. Thousands at once would make every answer late,
+//! and each late one is asked for again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,27 +10,62 @@ use tessellate_wire::{GroupId, Time};
 use super::timers::PLACE_KEPT;
 
 const GROUPS_AT_ONCE: usize = 256;
+/// A device may be one of thousands that sign in together, so it takes more only as relays keep up.
+const FIRST_SEATS_AT_ONCE: usize = 3;
 /// A keystroke waits for the turn.
 const COMMITS_PER_TURN: u32 = 2;
 
-#[derive(Default)]
 pub(super) struct Pacing {
+    /// Of changes to the user's devices, and of new groups.
+    changes: Places,
+    seats: Places,
+    /// The time of the last turn in which commits were built, and how many.
+    built: (Time, u32),
+}
+
+struct Places {
+    count: usize,
     /// With when each loses its place.
     started: BTreeMap<GroupId, Time>,
     waiting: BTreeSet<GroupId>,
-    /// The time of the last turn in which commits were built, and how many.
-    built: (Time, u32),
+}
+
+impl Default for Pacing {
+    fn default() -> Pacing {
+        let places = |count| Places { count, started: BTreeMap::new(), waiting: BTreeSet::new() };
+        Pacing { changes: places(GROUPS_AT_ONCE), seats: places(FIRST_SEATS_AT_ONCE), built: (Time(0), 0) }
+    }
 }
 
 impl Pacing {
     /// If not, [`Self::next`] gives the group when it may.
     pub fn may_start(&mut self, group: GroupId, now: Time) -> bool {
-        if self.started.len() < GROUPS_AT_ONCE {
-            self.started.entry(group).or_insert(now + PLACE_KEPT);
+        self.changes.take(group, now, false)
+    }
+
+    pub fn finish(&mut self, group: GroupId) {
+        self.changes.give_up(group);
+    }
+
+    /// The same for taking a seat. A group with an open board waits for no other.
+    pub fn may_seek(&mut self, group: GroupId, now: Time, has_open_board: bool) -> bool {
+        self.seats.take(group, now, has_open_board)
+    }
+
+    /// The group's relay has a queue, which more requests would only lengthen.
+    pub fn note_queued(&mut self, group: GroupId, until: Time) {
+        if let Some(kept_until) = self.seats.started.get_mut(&group) {
+            (*kept_until, self.seats.count) = (until, FIRST_SEATS_AT_ONCE);
         }
-        self.started.contains_key(&group) || {
-            self.waiting.insert(group);
-            false
+    }
+
+    /// The device has its seat, or can do no more for it.
+    pub fn end_seeking(&mut self, group: GroupId, was_queued: bool) {
+        let was_in_time = self.seats.give_up(group);
+        if self.seats.waiting.is_empty() && self.seats.started.is_empty() {
+            self.seats.count = FIRST_SEATS_AT_ONCE;
+        } else if was_in_time && !was_queued {
+            self.seats.count = GROUPS_AT_ONCE.min(self.seats.count + 1);
         }
     }
 
@@ -42,13 +77,34 @@ impl Pacing {
         self.built = (now, if self.built.0 == now { self.built.1 + 1 } else { 1 });
     }
 
-    pub fn finish(&mut self, group: GroupId) {
-        self.started.remove(&group);
+    pub fn next(&mut self, now: Time, has_majority: bool) -> Option<GroupId> {
+        self.changes.next(now, has_majority).or_else(|| self.seats.next(now, has_majority))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.changes.deadline().into_iter().chain(self.seats.deadline()).min()
+    }
+}
+
+impl Places {
+    fn take(&mut self, group: GroupId, now: Time, goes_first: bool) -> bool {
+        if self.started.len() < self.count || goes_first {
+            self.started.entry(group).or_insert(now + PLACE_KEPT);
+        }
+        self.started.contains_key(&group) || {
+            self.waiting.insert(group);
+            false
+        }
+    }
+
+    /// Returns whether the group still had a place.
+    fn give_up(&mut self, group: GroupId) -> bool {
         self.waiting.remove(&group);
+        self.started.remove(&group).is_some()
     }
 
     /// Without a majority every group is stuck, and starting more would only make a crowd for when it returns.
-    pub fn next(&mut self, now: Time, has_majority: bool) -> Option<GroupId> {
+    fn next(&mut self, now: Time, has_majority: bool) -> Option<GroupId> {
         if self.deadline().is_some_and(|at| now >= at) {
             self.started.retain(|_, until| now < *until || !has_majority);
             self.started
@@ -56,10 +112,10 @@ impl Pacing {
                 .filter(|until| now >= **until)
                 .for_each(|until| *until = now + PLACE_KEPT);
         }
-        (self.started.len() < GROUPS_AT_ONCE).then(|| self.waiting.pop_first())?
+        (self.started.len() < self.count).then(|| self.waiting.pop_first())?
     }
 
-    pub fn deadline(&self) -> Option<Time> {
+    fn deadline(&self) -> Option<Time> {
         self.waiting.first().and_then(|_| self.started.values().copied().min())
     }
 }

@@ -14,6 +14,8 @@ pub(super) struct Retry {
     at: Time,
     /// Later than `at` while a large answer may be on its way over a slow link.
     excused_until: Time,
+    /// Once the relay has said that the request is in its queue.
+    rests_until: Option<Time>,
     attempts: u32,
 }
 
@@ -49,6 +51,16 @@ impl Retry {
         self.excused_until = self.at;
     }
 
+    /// The relay will answer unasked. That is believed only once.
+    pub fn rest_until(&mut self, until: Time) {
+        self.rests_until.get_or_insert(until);
+    }
+
+    /// That answer has come, and what follows from it gets the usual time.
+    pub fn end_rest(&mut self, host: &dyn Host) {
+        self.rests_until = self.rests_until.map(|until| until.min(host.clock().now + FIRST_RETRY));
+    }
+
     /// Makes the next attempt due now.
     pub fn hasten(&mut self) {
         *self = Retry { attempts: self.attempts, ..Retry::default() };
@@ -66,7 +78,7 @@ impl Retry {
     }
 
     pub fn at(&self) -> Time {
-        self.at.max(self.excused_until)
+        self.at.max(self.excused_until).max(self.rests_until.unwrap_or_default())
     }
 
     pub fn attempts(&self) -> u32 {

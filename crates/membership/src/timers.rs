@@ -52,6 +52,10 @@ pub const FILL_INTERVAL: Duration = Duration::from_secs(3);
 pub const LULL: Duration = Duration::from_secs(3);
 /// A group that is still at work gives up its place, so that stuck ones hold up no others.
 pub const PLACE_KEPT: Duration = Duration::from_secs(5);
+/// A relay has said that a change waits for its turn, and has given none: it is asked again, since it may be lying.
+pub const QUEUED_CHANGE_WITHIN: Duration = Duration::from_secs(15);
+/// The same for a seat, which may wait behind a whole crowd's.
+pub const QUEUED_SEAT_WITHIN: Duration = Duration::from_secs(60);
 /// The recovery key is forgotten. A group in which the user is no admin can keep a recovery waiting, and the key is
 /// no help there.
 pub const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);

@@ -107,6 +107,11 @@ impl Ladder {
         self.wait.max(2 * WIDEST_SPACING * (self.rung == Rung::Starved).into())
     }
 
+    /// The wait that devices have met in the last tick.
+    pub fn last_wait(&self) -> Duration {
+        self.last_mean
+    }
+
     /// The wait that devices have met in the last second.
     pub fn strain(&self) -> Duration {
         self.strain

@@ -298,6 +298,12 @@ impl Peers {
         waits.len().checked_sub(2).map_or(Duration::ZERO, |most| waits[most.min(MAJORITY - 2)])
     }
 
+    /// Among the relays that answer. A vote can do without the slowest, which may also be lying.
+    pub fn second_longest_wait(&self) -> Duration {
+        let waits = self.least_first(|peer| peer.health.wait(), |_| true);
+        waits.iter().rev().nth(1).copied().unwrap_or_default()
+    }
+
     /// The longest that any origin's batches queue on their way here.
     pub fn batch_lateness(&self) -> Duration {
         let late_ms = self.peers.values().filter(|peer| peer.is_up).map(|peer| peer.batches.late_ms).max();

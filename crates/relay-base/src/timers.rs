@@ -39,6 +39,8 @@ pub const STARVED_BEAT: Duration = Duration::from_millis(80);
 pub const LATE_TURN: Duration = Duration::from_millis(20);
 /// A batch has waited this long: it is dropped. One pull fetches the records of hundreds.
 pub const LATE: Duration = Duration::from_millis(500);
+/// A peer's request for a promise or a vote has waited this long: it is dropped. Its proposer has asked again, or gone.
+pub const BALLOT_LASTS: Duration = Duration::from_secs(1);
 /// A peer's question for a device has waited this long: it is dropped. The device has asked again, or moved.
 pub const QUESTION_LASTS: Duration = Duration::from_secs(5);
 /// Work has waited this long: the node was paused and not busy, and has missed records. So it is also the most that a

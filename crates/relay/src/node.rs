@@ -24,7 +24,7 @@ use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::questions::Questions;
 use crate::scheduler::{Class, MESSAGE_BYTES, Scheduler};
-use crate::timers::{LATE, OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
+use crate::timers::{BALLOT_LASTS, LATE, OVERLOADED_SPACING, STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
 use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, SessionId, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
@@ -177,7 +177,7 @@ impl<S: Store> Node<S> {
     /// Handles one frame that was put off, and returns whether there was one. Call it before reading more.
     pub fn handle_put_off_frame(&mut self) -> bool {
         let Some((waiting, _)) = self.put_off.pop(self.owner.shared.cx.now(), LATE) else { return false };
-        self.handle_unqueued(waiting.from, &waiting.frame);
+        self.handle_unqueued(waiting.from, &waiting.frame, waiting.read_at);
         true
     }
 
@@ -196,7 +196,7 @@ impl<S: Store> Node<S> {
                 self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
             }
             Lane::Live => self.live.push(now, from, frame),
-            Lane::Control | Lane::Sessions if has_time => self.handle_unqueued(from, frame),
+            Lane::Control | Lane::Sessions if has_time => self.handle_unqueued(from, frame, now),
             Lane::Sessions => self.put_off.push(now, from, frame),
             Lane::Control => {
                 let mut unread = frame;
@@ -204,7 +204,7 @@ impl<S: Store> Node<S> {
                     let bytes = &unread[..unread.len() - rest.len()];
                     unread = rest;
                     match message.is_heartbeat() {
-                        true => self.handle_unqueued(from, bytes),
+                        true => self.handle_unqueued(from, bytes, now),
                         false => self.put_off.push(now, from, bytes),
                     }
                 }
@@ -212,8 +212,8 @@ impl<S: Store> Node<S> {
         }
     }
 
-    fn handle_unqueued(&mut self, from: NodeId, frame: &[u8]) {
-        let cost = self.handle_peer_messages(from, frame, self.owner.shared.cx.now(), true);
+    fn handle_unqueued(&mut self, from: NodeId, frame: &[u8], read_at: Time) {
+        let cost = self.handle_peer_messages(from, frame, read_at, true);
         self.owner.shared.cx.scheduler.charge_unqueued(cost);
     }
 
@@ -266,6 +266,11 @@ impl<S: Store> Node<S> {
                 }
                 Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
+                Ok(PeerMessage::Epoch(it))
+                    if it.is_repeated_request() && cx.now() - read_at > BALLOT_LASTS =>
+                {
+                    continue;
+                }
                 Ok(question) if Questions::price_of(&question).is_some() => {
                     self.questions.push(read_at, from, question);
                     continue;

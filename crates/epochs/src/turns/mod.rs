@@ -29,6 +29,8 @@ pub struct Turns {
     /// The last turn, if it ran out of time in this slot. Its proposal may be crossing a narrow line.
     overrun: Option<Turn>,
     opening: Option<Opening>,
+    /// It gets the turn once the node has a place for the group.
+    queued: Option<Volunteer>,
     failures: u32,
     failed_at: Option<Time>,
     /// How often each device has failed to commit. Any other is asked first.
@@ -56,6 +58,14 @@ struct Turn {
     /// A higher ballot than this, by another device, ends the turn.
     began_after: Ballot,
     has_own_commit: bool,
+    has_seen_epoch: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Volunteer {
+    session: u64,
+    seat: DeviceId,
+    has_own_commit: bool,
 }
 
 /// Why a committer is needed now.
@@ -76,6 +86,7 @@ impl Turns {
             turn: None,
             overrun: None,
             opening: has_intents.then_some(Opening::Shared),
+            queued: None,
             failures: 0,
             failed_at: None,
             strikes: BTreeMap::new(),
@@ -151,7 +162,7 @@ impl<H: Host> Group<'_, H> {
         turns.declined.clear();
         turns.offering = None;
         if let Some(turn) = &mut turns.turn {
-            turn.has_own_commit = false;
+            (turn.has_own_commit, turn.has_seen_epoch) = (false, true);
         }
         if busy.pool.waiting(slot).next().is_none() {
             turns.opening = None;
@@ -182,30 +193,52 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn handle_volunteer(&mut self, caller: Caller, seat: DeviceId, has_own_commit: bool) {
-        let Some(roster) = self.roster() else { return };
         self.turns.remember(caller.session, seat);
         if has_own_commit {
             self.turns.declined.remove(&seat);
             self.turns.offering = Some(caller.session);
         }
-        let is_free = match self.turns.turn {
-            Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
-            None => !self.is_in_use() && (!self.has_waiting() || self.is_trusted(&roster, seat)),
-        };
-        if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
-            // Asking again repeats the prompt, and buys no time.
-            let since = self.turns.turn.map_or(self.now, |turn| turn.since);
-            let has_own_commit = has_own_commit || self.turns.turn.is_some_and(|turn| turn.has_own_commit);
-            self.begin_turn(caller.session, seat, since, has_own_commit);
-        } else if self.turns.session() == Some(caller.session) {
-            // It now wants to commit as another seat.
-            self.vacate();
-        } else {
-            self.tell_dismissed(caller.session);
+        let earlier = self.turns.queued.take_if(|queued| queued.session == caller.session);
+        let has_own_commit = has_own_commit || earlier.is_some_and(|earlier| earlier.has_own_commit);
+        self.consider(Volunteer { session: caller.session, seat, has_own_commit });
+        if self.turns.queued.is_some_and(|queued| queued.session == caller.session) {
+            self.reply(caller.session, EpochReply::Queued);
         }
     }
 
+    fn consider(&mut self, volunteer: Volunteer) {
+        let (Volunteer { session, seat, has_own_commit }, Some(roster)) = (volunteer, self.roster()) else {
+            return;
+        };
+        let is_free = match self.turns.turn {
+            Some(turn) => (turn.session, turn.seat) == (session, seat),
+            None if self.turns.queued.is_some() || self.is_in_use() => false,
+            None => !self.has_waiting() || self.is_trusted(&roster, seat),
+        };
+        if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
+            if self.turns.turn.is_none() && !self.take_place(roster.user_of(seat)) {
+                self.turns.queued = Some(volunteer);
+                return;
+            }
+            // Asking again repeats the prompt, and buys no time.
+            let since = self.turns.turn.map_or(self.now, |turn| turn.since);
+            let has_own_commit = has_own_commit || self.turns.turn.is_some_and(|turn| turn.has_own_commit);
+            self.begin_turn(session, seat, since, has_own_commit);
+        } else if self.turns.session() == Some(session) {
+            // It now wants to commit as another seat.
+            self.vacate();
+        } else {
+            self.tell_dismissed(session);
+        }
+    }
+
+    /// Whether this relay's committer has work.
+    pub fn is_committing(&self) -> bool {
+        self.turns.turn.is_some_and(|turn| turn.has_own_commit || self.has_waiting())
+    }
+
     pub fn handle_decline(&mut self, caller: Caller) {
+        self.turns.queued.take_if(|queued| queued.session == caller.session);
         let Some(turn) = self.turns.turn.filter(|turn| turn.session == caller.session) else { return };
         self.turns.offering.take_if(|session| *session == caller.session);
         if self.turns.steps.contains(&(turn.seat, Phase::One)) {

@@ -15,8 +15,12 @@ use crate::timers::{KEEP_IDLE_TURN, MOST_PATIENCE, PATIENCE, PATIENCE_PER_INTENT
 const MOST_DOUBLINGS: u32 = 3;
 
 impl<H: Host> Group<'_, H> {
-    pub fn tend_turns(&mut self) {
-        if self.turns.turn.is_none() && !self.has_waiting() {
+    /// `has_waited` says that the group was in line for a place.
+    pub fn tend_turns(&mut self, has_waited: bool) {
+        if let Some(volunteer) = self.turns.queued.take().filter(|it| self.host.is_connected(it.session)) {
+            self.consider(volunteer);
+        }
+        if self.turns.queued.is_some() || self.turns.turn.is_none() && !self.has_waiting() {
             return;
         }
         let Some(roster) = self.roster() else { return };
@@ -25,13 +29,18 @@ impl<H: Host> Group<'_, H> {
         let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
         let awaited = if self.silent_relays().len() + MAJORITY < RELAYS { MAJORITY + 1 } else { MAJORITY };
         let is_with_relays = self.awaits_only_relays() || self.awaits_slow_relay();
-        if answering + 1 < awaited || self.load.is_full() || is_with_relays {
+        let is_swamped = self.load.is_full() && !has_waited;
+        if answering + 1 < awaited || is_swamped || is_with_relays {
             // Nobody is to blame, and nobody else would do better.
-            if self.load.is_full() || self.turns.turn.is_some() || self.candidate(&roster).is_some() {
+            if is_swamped || self.turns.turn.is_some() || self.candidate(&roster).is_some() {
                 self.wake_by(self.now + POLL);
             }
             self.turns.failed_at = Some(self.now);
             return;
+        }
+        if has_waited && self.turns.opening.is_some() && self.turns.turn.is_none() {
+            self.turns.failed_at = Some(self.now);
+            return self.fill_opening(&roster, true);
         }
         if self.turns.opening == Some(Opening::Shared)
             && self.turns.turn.is_none()
@@ -62,6 +71,11 @@ impl<H: Host> Group<'_, H> {
         if must_yield || !self.host.is_connected(turn.session) || roster.seat(turn.seat).is_none() {
             return self.vacate();
         }
+        // A turn goes on to further epochs only with a place, or while no other group waits for one.
+        let lacks_place = self.load.places.has_line() && !self.load.places.holds(self.id);
+        if turn.has_seen_epoch && lacks_place && self.pool.unprompted(slot).next().is_some() {
+            return self.vacate();
+        }
         let last_step = self.turns.active_at.map_or(turn.since, |at| at.max(turn.since));
         let keep = if turn.has_own_commit { 2 * KEEP_IDLE_TURN } else { KEEP_IDLE_TURN };
         if !self.has_waiting() && !self.has_unannounced() && self.is_due(last_step + keep) {
@@ -88,8 +102,10 @@ impl<H: Host> Group<'_, H> {
         let candidate = self.candidate(roster);
         match candidate {
             Some((session, seat)) if takes_anyone || self.is_trusted(roster, seat) => {
-                self.begin_turn(session, seat, self.now, false);
-                self.wake_by(self.now + POLL);
+                if self.take_place(roster.user_of(seat)) {
+                    self.begin_turn(session, seat, self.now, false);
+                    self.wake_by(self.now + POLL);
+                }
             }
             _ => {
                 if self.turns.opening.replace(Opening::Shared) == Some(Opening::Local) {
@@ -165,7 +181,14 @@ impl<H: Host> Group<'_, H> {
         if turns.turn.is_none() {
             turns.steps.retain(|(device, _)| *device != seat);
         }
-        turns.turn = Some(Turn { session, seat, since, began_after: claim.ballot, has_own_commit });
+        turns.turn = Some(Turn {
+            session,
+            seat,
+            since,
+            began_after: claim.ballot,
+            has_own_commit,
+            has_seen_epoch: false,
+        });
         (turns.opening, turns.overrun) = (None, None);
         self.pool.forget_prompts();
         self.prompt(session, Some(claim));
@@ -174,6 +197,7 @@ impl<H: Host> Group<'_, H> {
     fn prompt(&mut self, session: u64, mut claim: Option<Claim>) {
         let (slot, unix_s) = (self.slot(), self.host.clock().unix_s);
         while claim.is_some() || self.pool.unprompted(slot).next().is_some() {
+            self.load.places.occupy(self.id, self.now);
             let intents = self.pool.take_unprompted(slot);
             self.reply(session, EpochReply::Prompt { epoch: slot - 1, claim: claim.take(), intents, unix_s });
         }

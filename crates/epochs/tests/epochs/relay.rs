@@ -90,6 +90,10 @@ impl Host for Surroundings {
         Duration::ZERO
     }
 
+    fn owners_wait(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn may_still_have_devices(&self, _: NodeId) -> bool {
         false
     }

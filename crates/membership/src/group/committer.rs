@@ -388,6 +388,7 @@ impl Group {
         claim: Option<Claim>,
         intents: &Records,
     ) {
+        self.end_rest(context.host);
         let is_member = self.info().status == Status::Member;
         if is_member {
             self.note_offer(epoch);
@@ -409,6 +410,7 @@ impl Group {
     }
 
     pub(super) fn handle_dismissed(&mut self, host: &mut dyn Host, intents_waiting: u32) {
+        self.end_rest(host);
         if let Some(replica) = self.acting_replica() {
             replica.committer.handle_dismissed(host, replica.member.epoch());
         }

@@ -11,13 +11,16 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Time, Topic};
 
 use super::chapters::Waiting;
 use super::guest::{Guest, Way};
+use super::guests::Guests;
 use super::kept_epochs::keep_epoch;
 use super::replica::Replica;
 use super::{Context, Goal, Group, ask};
 use crate::changes::Part;
 use crate::refused::LINK_IS_OLDER;
 use crate::retry::Retry;
-use crate::timers::{KNOCK_INTERVAL, LONGEST_WELCOME_WAIT, MOVE_INTERVAL, WELCOME_WITHIN};
+use crate::timers::{
+    KNOCK_INTERVAL, LONGEST_WELCOME_WAIT, MOVE_INTERVAL, QUEUED_SEAT_WITHIN, WELCOME_WITHIN,
+};
 use crate::{Asked, Host, Refused, Status};
 
 /// After this long, an invitation is dropped if the relay still has no seat for the device.
@@ -45,6 +48,17 @@ pub(super) struct Seeking {
     moved_at_attempt: u32,
     wants_second_opinion: bool,
     knock: Option<Knock>,
+    pace: Pace,
+}
+
+/// A device that holds a secret commits its own seats, and so seeks only a few at a time.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    #[default]
+    Waiting,
+    Begun,
+    /// The relay has had no turn to give at once.
+    Queued,
 }
 
 /// The device's request to be seated because its user is a member.
@@ -59,7 +73,7 @@ struct Knock {
 impl Seeking {
     /// Forgets what relays have said so far.
     fn start_over(&mut self) {
-        *self = Seeking { is_urgent: self.is_urgent, ..Seeking::default() };
+        *self = Seeking { is_urgent: self.is_urgent, pace: self.pace, ..Seeking::default() };
     }
 
     /// The request so far may have lacked a pardon, or have been judged by an older directory.
@@ -75,6 +89,30 @@ impl Seeking {
         self.retry.repeat();
     }
 
+    pub fn handle_queued(&mut self, context: &mut Context, group: GroupId) {
+        let until = context.host.clock().now + QUEUED_SEAT_WITHIN;
+        self.retry.rest_until(until);
+        if std::mem::replace(&mut self.pace, Pace::Queued) != Pace::Queued {
+            context.pacing.note_queued(group, until);
+        }
+    }
+
+    pub fn end_rest(&mut self, host: &dyn Host) {
+        self.retry.end_rest(host);
+    }
+
+    /// Whether the device may ask for this seat yet.
+    fn has_begun(&mut self, context: &mut Context, group: GroupId, has_link: bool) -> bool {
+        if self.pace == Pace::Waiting && (has_link || context.account.secrets().next().is_some()) {
+            let (now, is_open) = (context.host.clock().now, context.host.has_open_board(group));
+            if !context.pacing.may_seek(group, now, is_open) {
+                return false;
+            }
+            self.pace = Pace::Begun;
+        }
+        true
+    }
+
     pub fn handle_posted(&mut self, digest: Hash, is_admitted: bool) {
         if let Some(knock) = self.knock.as_mut().filter(|knock| knock.digest == digest) {
             knock.is_admitted = Some(is_admitted);
@@ -83,6 +121,12 @@ impl Seeking {
 
     pub fn is_admitted(&self) -> bool {
         self.knock.as_ref().is_some_and(|knock| knock.is_admitted == Some(true))
+    }
+
+    /// Whether it is refused, or only a member can seat it.
+    fn has_no_way_in(&self, guests: &Guests) -> bool {
+        let is_answered = self.knock.as_ref().is_none_or(|knock| knock.is_admitted.is_some());
+        self.denied_at_attempt > 0 && is_answered && !guests.is_any_hopeful()
     }
 
     fn is_turned_away(&self) -> bool {
@@ -305,7 +349,7 @@ impl Group {
     /// A sync that was looking for the seat goes on as a member's.
     pub(super) fn take_seat_again(&mut self, context: &mut Context, committer: DeviceId) {
         let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
-        self.stop_seeking(context.host);
+        self.stop_seeking(context);
         self.guests.spent.clear();
         self.take_seat(context, committer);
         if was_syncing {
@@ -355,18 +399,25 @@ impl Group {
         seeking.is_urgent &= link.is_some() || !seeking.is_turned_away();
         if let Some((way, link)) = link.as_ref().filter(|(way, _)| guests.get(*way).is_none()) {
             guests.all.push(Guest::of_link(*way, link, context.account.identity()));
-            **seeking =
-                Seeking { is_urgent: seeking.is_urgent, knock: seeking.knock.take(), ..Seeking::default() };
+            let knock = seeking.knock.take();
+            seeking.start_over();
+            seeking.knock = knock;
         }
         if seeking.is_admitted() {
             guests.try_own_secrets(context.account, group);
         }
         let is_keen = seeking.is_urgent || link.is_some() || guests.is_any_seated();
         if !is_keen && !is_invited && !is_within(self.summary.removed_unix_s, REMOVAL_KEPT_S) {
-            self.stop_seeking(context.host);
+            self.stop_seeking(context);
             self.guests.end(context.host, |_| true);
             self.is_summary_stored &= self.summary.invited_unix_s.take().is_none();
             return None;
+        }
+        if stale.is_none() && !seeking.has_begun(context, group, link.is_some()) {
+            return None;
+        }
+        if context.account.is_trusted() && seeking.has_no_way_in(guests) {
+            context.pacing.end_seeking(group, false);
         }
         if seeking.retry.fire(context.host, WELCOME_WITHIN, LONGEST_WELCOME_WAIT) {
             seeking.consider_moving(context);
@@ -435,10 +486,11 @@ impl Group {
         })
     }
 
-    fn stop_seeking(&mut self, host: &mut dyn Host) {
+    fn stop_seeking(&mut self, Context { host, pacing, .. }: &mut Context) {
         let Some(mut seeking) = self.seeking.take() else { return };
+        pacing.end_seeking(self.id(), seeking.pace == Pace::Queued);
         self.gathering = None;
-        seeking.withdraw_knock(host, self.id());
-        self.guests.all.iter_mut().for_each(|guest| guest.stand_down(host));
+        seeking.withdraw_knock(*host, self.id());
+        self.guests.all.iter_mut().for_each(|guest| guest.stand_down(*host));
     }
 }

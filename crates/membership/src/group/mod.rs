@@ -405,6 +405,7 @@ impl Group {
             EpochReply::Embargo { user, epoch, stands } => {
                 self.handle_embargo_answer(context, user, epoch, stands)
             }
+            EpochReply::Queued => self.handle_queued(context),
             EpochReply::SlowDisks => self.handle_slow_disks(context.host),
             // The relay checks only so many new groups at once.
             EpochReply::Denied(Denial::CatchingUp) if self.info().status == Status::Creating => {

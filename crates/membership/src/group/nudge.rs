@@ -6,7 +6,7 @@ use tessellate_wire::epoch::EpochRequest;
 use super::{Context, Group, ask};
 use crate::Host;
 use crate::retry::Retry;
-use crate::timers::FIRST_POLL;
+use crate::timers::{FIRST_POLL, QUEUED_CHANGE_WITHIN};
 use tessellate_device_base::timers::LONGEST_RETRY;
 
 /// Nudges without a new epoch after which the device tries another relay.
@@ -57,6 +57,18 @@ impl Nudge {
 }
 
 impl Group {
+    pub(super) fn handle_queued(&mut self, context: &mut Context) {
+        let (group, until) = (self.id(), context.host.clock().now + QUEUED_CHANGE_WITHIN);
+        self.nudge.iter_mut().for_each(|nudge| nudge.retry.rest_until(until));
+        self.seeking.iter_mut().for_each(|seeking| seeking.handle_queued(context, group));
+    }
+
+    /// The relay has given the turn, or said that it will not.
+    pub(super) fn end_rest(&mut self, host: &dyn Host) {
+        self.nudge.iter_mut().for_each(|nudge| nudge.retry.end_rest(host));
+        self.seeking.iter_mut().for_each(|seeking| seeking.end_rest(host));
+    }
+
     pub(super) fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
         let (group, from, is_committing) = (self.id(), self.info().epoch + 1, self.is_committing());
         // A wish without an intent waits for something else, such as an upload, which a change of relay would set back.

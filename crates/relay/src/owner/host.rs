@@ -149,6 +149,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.cx.own_lag()
     }
 
+    fn owners_wait(&self) -> Duration {
+        self.cx.unread_for.max(self.cx.ladder.last_wait()).max(self.cx.peers.second_longest_wait())
+    }
+
     fn has_slow_majority(&self, group: GroupId) -> bool {
         let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, group.shard()));
         let answering = owners.filter_map(|node| self.cx.peers.get(node)).filter(|peer| peer.is_up);

@@ -41,6 +41,7 @@ mod retired_keys;
 mod revoking;
 mod revoking_limits;
 mod rule_versions;
+mod rushes;
 mod seats;
 mod signing_in;
 mod skipped_keys;

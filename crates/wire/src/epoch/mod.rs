@@ -187,6 +187,8 @@ pub enum EpochReply {
     },
     /// It is the admin's turn to make the snapshots that its add needs.
     Renew,
+    /// To a volunteer. The relay has as many commits under way as it can finish, and prompts or dismisses it later.
+    Queued,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -9,6 +9,21 @@ use super::{
 use super::{RoundMark, Trimmed, Value, Vote};
 use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Shards, Signable};
 
+impl EpochPeerMessage {
+    /// Whether it asks for work on a ballot, and is sent again for as long as anybody waits for that.
+    pub fn is_repeated_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Create(_)
+                | Self::Prepare { .. }
+                | Self::Inquire { .. }
+                | Self::Accept { .. }
+                | Self::AskAssents(_)
+                | Self::Finish { .. }
+        )
+    }
+}
+
 /// Between the owners of a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EpochPeerMessage {
