@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::path::Path;
-use std::rc::Rc;
 
 use bytes::Bytes;
 use fjall::Slice;
@@ -15,44 +14,40 @@ use super::heap::Place;
 use super::table::Value;
 use crate::engine::backend::Outcome;
 
-/// Each may hold a file open.
 const MOST_VALUES: usize = 32;
 
 pub struct ReadAhead<'a, E> {
+    /// While they last, no heap file that they name is deleted.
     entries: E,
     heap_dir: &'a Path,
     /// What the reader has said that it will take, beyond the batches so far.
     wanted_bytes: usize,
     batch: VecDeque<(Slice, Pending)>,
+    /// With its number. Many threads read at once, and a node may have few descriptors to spare, so it is the only one.
+    open: Option<(u64, File)>,
 }
 
 enum Pending {
     Inline(Bytes),
-    Heap(Place, Rc<File>),
+    Heap(Place),
 }
 
 impl<'a, E: Iterator<Item = Outcome<(Slice, Slice)>>> ReadAhead<'a, E> {
     pub fn new(entries: E, heap_dir: &'a Path, wanted_bytes: usize) -> Self {
-        ReadAhead { entries, heap_dir, wanted_bytes, batch: VecDeque::new() }
+        ReadAhead { entries, heap_dir, wanted_bytes, batch: VecDeque::new(), open: None }
     }
 
     fn begin_batch(&mut self) -> Outcome<()> {
-        let mut last_opened: Option<(u64, Rc<File>)> = None;
+        let mut is_first = true;
         for entry in self.entries.by_ref().take(MOST_VALUES) {
             let (key, stored) = entry?;
             let (bytes, pending) = match codec::decode(&stored)? {
                 Value::Inline(value) => (value.len(), Pending::Inline(Bytes::copy_from_slice(value))),
                 Value::Heap(place) => {
-                    let is_first = last_opened.is_none();
-                    let file = match last_opened.take() {
-                        Some((number, file)) if number == place.file => file,
-                        _ => Rc::new(place.open(self.heap_dir)?),
-                    };
-                    if !is_first {
-                        place.announce(&file);
+                    if !std::mem::take(&mut is_first) {
+                        place.announce(file_of(&mut self.open, self.heap_dir, place)?);
                     }
-                    last_opened = Some((place.file, file.clone()));
-                    (place.length as usize, Pending::Heap(place, file))
+                    (place.length as usize, Pending::Heap(place))
                 }
             };
             self.batch.push_back((key, pending));
@@ -71,10 +66,18 @@ impl<'a, E: Iterator<Item = Outcome<(Slice, Slice)>>> ReadAhead<'a, E> {
         let Some((key, pending)) = self.batch.pop_front() else { return Ok(None) };
         let value = match pending {
             Pending::Inline(value) => value,
-            Pending::Heap(place, file) => place.read_from(&file)?.into(),
+            Pending::Heap(place) => place.read_from(file_of(&mut self.open, self.heap_dir, place)?)?.into(),
         };
         Ok(Some((Bytes::from_owner(key), value)))
     }
+}
+
+fn file_of<'a>(open: &'a mut Option<(u64, File)>, heap_dir: &Path, place: Place) -> Outcome<&'a File> {
+    let file = match open.take().filter(|(number, _)| *number == place.file) {
+        Some((_, file)) => file,
+        None => place.open(heap_dir)?,
+    };
+    Ok(&open.insert((place.file, file)).1)
 }
 
 impl<E: Iterator<Item = Outcome<(Slice, Slice)>>> Iterator for ReadAhead<'_, E> {
