@@ -12,8 +12,10 @@ use crate::timers::{PLACE_KEPT, PLACES_REVIEWED_EVERY, TOLERATED_WAIT};
 
 /// More than a node uses at the peak.
 const FIRST_PLACES: f32 = 16.0;
-/// However late the nodes are, changes go on.
-const LEAST_PLACES: f32 = 3.0;
+/// Changes go on where other work keeps the nodes late, with up to this many places, and always with one.
+const LEAST_PLACES: f32 = 8.0;
+/// How often a commit meets the owners' wait.
+const STEPS: u32 = 6;
 /// By how much one review changes the number, at most.
 const MOST_SHRINKING: f32 = 0.75;
 const MOST_GROWTH: f32 = 1.5;
@@ -102,10 +104,12 @@ impl Places {
             return;
         }
         self.reviewed_at = now;
-        self.held.retain(|_, since| now - *since < PLACE_KEPT);
+        let wait = wait();
+        self.held.retain(|_, since| now - *since < PLACE_KEPT + STEPS * wait);
         self.next_rounds.retain(|_, round| *round > self.round);
-        let factor = TOLERATED_WAIT.div_duration_f32(wait()).clamp(MOST_SHRINKING, MOST_GROWTH);
-        self.count = (self.count * factor).max(LEAST_PLACES);
+        let factor = TOLERATED_WAIT.div_duration_f32(wait);
+        let least = (LEAST_PLACES * factor).clamp(1.0, LEAST_PLACES);
+        self.count = least.max(self.count * factor.clamp(MOST_SHRINKING, MOST_GROWTH));
     }
 
     /// The next group in line, if there is a place for it.
@@ -172,8 +176,8 @@ mod tests {
 
     #[test]
     fn ballots_that_never_end_do_not_stop_the_line() {
-        let (mut places, now) = (crowded(), Time(0) + PLACE_KEPT);
-        places.review(now, || Duration::from_secs(60));
+        let (mut places, now) = (crowded(), Time(0) + 4 * PLACE_KEPT);
+        places.review(now, || Duration::from_secs(1));
         assert_eq!(places.grant(now), Some(group(16)));
     }
 }

@@ -60,12 +60,12 @@ pub const SLOWEST_ANSWER: Duration = LONG_SILENCE.saturating_mul(2);
 pub const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
 /// It comes at the latest.
 pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
-/// Work waits this long at the owners: fewer groups have ballots under way at once. A commit meets that wait about six
+/// Work waits this long at the owners: fewer groups have ballots under way at once. A commit meets that wait several
 /// times, and is repeated after 0.7 s.
 pub const TOLERATED_WAIT: Duration = Duration::from_millis(60);
 /// While groups wait for places: their number follows that wait.
 pub const PLACES_REVIEWED_EVERY: Duration = Duration::from_millis(200);
-/// A group that is still at work gives up its place, so that slow committers hold up no others.
+/// A group that is still at work gives up its place, so that slow committers hold up no others. The owners' wait adds to it.
 pub const PLACE_KEPT: Duration = Duration::from_secs(2);
 /// Pages of epochs are this far ahead of their rate: the next must wait.
 pub const PAGES_BURST: Duration = Duration::from_secs(1);

@@ -42,6 +42,12 @@ impl Intake {
         }
     }
 
+    pub fn drop_older(&mut self, now: Time, age: Duration) {
+        while self.wait(now) > age {
+            self.pop(now, age);
+        }
+    }
+
     /// The oldest frame, and whether it is late.
     pub fn pop(&mut self, now: Time, patience: Duration) -> Option<(Waiting, bool)> {
         let oldest = self.frames.pop_front()?;

@@ -41,6 +41,8 @@ pub struct Node<S> {
     bulk: Intake,
     /// Of the other lanes, which wait only when the driver has no time left for them.
     put_off: Intake,
+    /// The requests for promises and votes among those. They lapse, and so must not wait behind the rest.
+    ballots: Intake,
     lag: Lag,
     logged_rung: Rung,
     questions: Questions,
@@ -118,6 +120,7 @@ impl<S: Store> Node<S> {
             live: Intake::default(),
             bulk: Intake::default(),
             put_off: Intake::default(),
+            ballots: Intake::default(),
             lag: Lag::default(),
             logged_rung: Rung::Prompt,
             questions: Questions::default(),
@@ -166,7 +169,7 @@ impl<S: Store> Node<S> {
     /// The driver has authenticated `from.relay`. It should pass on all that it can read, so that no heartbeat waits in
     /// the socket or is dropped there.
     pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
-        self.take_peer_frame(from, lane, frame, self.put_off.is_empty());
+        self.take_peer_frame(from, lane, frame, self.put_off.is_empty() && self.ballots.is_empty());
     }
 
     /// The same once the turn has gone on for too long. Only heartbeats are handled, and overtake the rest.
@@ -174,11 +177,13 @@ impl<S: Store> Node<S> {
         self.take_peer_frame(from, lane, frame, false);
     }
 
-    /// Handles one frame that was put off, and returns whether there was one. Call it before reading more.
+    /// Handles the next of what was put off, and returns whether there was any. Call it before reading more.
     pub fn handle_put_off_frame(&mut self) -> bool {
-        let Some((waiting, _)) = self.put_off.pop(self.owner.shared.cx.now(), LATE) else { return false };
-        self.handle_unqueued(waiting.from, &waiting.frame, waiting.read_at);
-        true
+        let now = self.owner.shared.cx.now();
+        self.ballots.drop_older(now, BALLOT_LASTS);
+        let next = [self.put_off.pop(now, LATE), self.ballots.pop(now, LATE)];
+        next.iter().flatten().for_each(|(waiting, _)| self.handle_unqueued(waiting.from, &waiting.frame));
+        next.iter().any(Option::is_some)
     }
 
     fn take_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8], has_time: bool) {
@@ -196,24 +201,27 @@ impl<S: Store> Node<S> {
                 self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
             }
             Lane::Live => self.live.push(now, from, frame),
-            Lane::Control | Lane::Sessions if has_time => self.handle_unqueued(from, frame, now),
+            Lane::Control | Lane::Sessions if has_time => self.handle_unqueued(from, frame),
             Lane::Sessions => self.put_off.push(now, from, frame),
             Lane::Control => {
                 let mut unread = frame;
                 while let Ok((message, rest)) = codec::decode_first::<PeerMessage>(unread) {
                     let bytes = &unread[..unread.len() - rest.len()];
                     unread = rest;
-                    match message.is_heartbeat() {
-                        true => self.handle_unqueued(from, bytes, now),
-                        false => self.put_off.push(now, from, bytes),
+                    match message {
+                        _ if message.is_heartbeat() => self.handle_unqueued(from, bytes),
+                        PeerMessage::Epoch(it) if it.is_repeated_request() => {
+                            self.ballots.push(now, from, bytes)
+                        }
+                        _ => self.put_off.push(now, from, bytes),
                     }
                 }
             }
         }
     }
 
-    fn handle_unqueued(&mut self, from: NodeId, frame: &[u8], read_at: Time) {
-        let cost = self.handle_peer_messages(from, frame, read_at, true);
+    fn handle_unqueued(&mut self, from: NodeId, frame: &[u8]) {
+        let cost = self.handle_peer_messages(from, frame, self.owner.shared.cx.now(), true);
         self.owner.shared.cx.scheduler.charge_unqueued(cost);
     }
 
@@ -266,11 +274,6 @@ impl<S: Store> Node<S> {
                 }
                 Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
-                Ok(PeerMessage::Epoch(it))
-                    if it.is_repeated_request() && cx.now() - read_at > BALLOT_LASTS =>
-                {
-                    continue;
-                }
                 Ok(question) if Questions::price_of(&question).is_some() => {
                     self.questions.push(read_at, from, question);
                     continue;
@@ -415,7 +418,7 @@ impl<S: Store> Node<S> {
         let now = self.owner.shared.cx.now();
         self.owner.shared.cx.scheduler.begin_turn(now - self.due);
         let (queued, Lag { oldest, last_turn }) = (self.live.wait(now), self.lag);
-        let put_off = self.put_off.wait(now);
+        let put_off = self.put_off.wait(now).max(self.ballots.wait(now));
         self.owner.shared.cx.unread_for = put_off;
         let stood = queued.max(put_off).max(now - self.due);
         // Or its own longer turns would keep it thrifty.
@@ -487,7 +490,8 @@ impl<S: Store> Node<S> {
     pub fn deadline(&self) -> Time {
         let beat = self.beats.deadline(self.work(), self.spacing());
         let now = self.owner.shared.cx.now();
-        let has_frames = [&self.live, &self.bulk, &self.put_off].iter().any(|intake| !intake.is_empty());
+        let has_frames =
+            [&self.live, &self.bulk, &self.put_off, &self.ballots].iter().any(|intake| !intake.is_empty());
         let is_held = self.owner.shared.cx.scheduler.is_held(Class::Witnesses);
         let backlog = (has_frames || !self.questions.is_empty() && !is_held).then_some(now);
         let others = [

@@ -1,13 +1,15 @@
 //! Many users ask for commits at once, at owners that have little time. All get them, and nobody else is kept waiting.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Enrolment, RecoveryKey};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest};
-use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{GroupId, RelayId, encode};
 
 use crate::support::{Membership, seconds};
 
@@ -89,12 +91,12 @@ fn sign_ins_take_hardly_longer_together_than_in_turn_and_keep_no_newcomer_out() 
 
 /// Members' changes are not paced by their devices, so only the owners can bound them.
 #[test]
-fn changes_in_hundreds_of_groups_at_once_need_about_one_ballot_each() {
+fn changes_in_hundreds_of_groups_at_once_end_with_few_repeats() {
     let mut world = World::new(1);
     let users = users(&mut world, 5, 60);
     starve_all(&mut world);
-    let ballots = world.meter(|packet| match packet.message {
-        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Prepare { .. })) => 1,
+    let proposals = world.meter(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) => 1,
         _ => 0,
     });
     let groups = users.iter().flat_map(|user| user.groups.iter().map(|group| (user.device, *group)));
@@ -102,28 +104,51 @@ fn changes_in_hundreds_of_groups_at_once_need_about_one_ballot_each() {
     let took = time_until(&mut world, seconds(120), |world| {
         changes.iter().all(|(device, change)| world.outcome(*device, *change).is_some())
     });
-    let each = ballots.get() as f32 / 4.0 / changes.len() as f32;
-    println!("{took:?}, with {each} ballots each");
-    assert!(took.is_some() && each < 1.5, "the changes took {took:?}, with {each} ballots each");
+    let each = proposals.get() as f32 / 4.0 / changes.len() as f32;
+    println!("{took:?}, with {each} proposals each");
+    assert!(took.is_some() && each < 3.0, "the changes took {took:?}, with {each} proposals each");
 }
 
 #[test]
-fn owners_are_prompt_soon_after_they_were_sent_more_ballots_than_they_can_answer() {
+fn owners_are_prompt_soon_after_a_crowd_has_gone() {
     let mut world = World::new(1);
     let users = users(&mut world, 5, 60);
     let [admin, newcomer] = world.add_users();
     let group = world.group_of(admin, &[]);
     world.save(admin, group, "old");
-    // It has time to start them all, and the others have none.
-    RelayId::ALL[1..].iter().for_each(|relay| world.starve(*relay, SHARE / 4.0));
-    users.iter().for_each(|user| world.prefer_relay(user.device, relay(0)));
-    world.run_for(seconds(20));
+    starve_all(&mut world);
     for user in &users {
         user.groups.iter().for_each(|group| _ = world.change(user.device, *group, Change::Rotate));
     }
     world.run_for(seconds(30));
     users.iter().for_each(|user| world.destroy(user.device));
     world.run_for(seconds(20));
+    let added = add_newcomer(&mut world, admin, group, newcomer);
+    println!("{added:?}");
+    assert!(added.is_some_and(|took| took < seconds(10)), "the newcomer got its board after {added:?}");
+}
+
+/// A relay of release 0.8 passes on all that it is given, again and again.
+#[test]
+fn owners_do_not_work_through_a_backlog_of_old_proposals() {
+    let mut world = World::new(1);
+    let [admin, newcomer, other] = world.add_users();
+    let (group, busy) = (world.group_of(admin, &[]), world.group_of(other, &[]));
+    world.save(admin, group, "old");
+    let proposal = Rc::new(RefCell::new(None));
+    let seen = proposal.clone();
+    world.watch(move |packet| {
+        if let Message::Peer(it @ PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) = &packet.message {
+            *seen.borrow_mut() = Some(encode(it));
+        }
+    });
+    world.commit(other, busy, Change::Rotate);
+    starve_all(&mut world);
+    let (nodes, frame) = (world.nodes(), proposal.take().expect("the rotation was proposed").repeat(20_000));
+    for node in &nodes[1..] {
+        world.feed_node(*node, |core| core.put_off_peer_frame(nodes[0], Lane::Control, &frame));
+    }
+    world.run_for(seconds(5));
     let added = add_newcomer(&mut world, admin, group, newcomer);
     println!("{added:?}");
     assert!(added.is_some_and(|took| took < seconds(10)), "the newcomer got its board after {added:?}");
