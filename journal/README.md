@@ -96,6 +96,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Changing the federation without a master](federation-changes.md)
 - [A change ends once, and the roster says how](wishes-and-outcomes.md)
 - [Where a burst's seconds went](bursts.md)
+- [Places for ballots](places-for-ballots.md)
 - [Version 4 of the group rules](rules-version-4.md)
 - [Version 5 of the group rules](rules-version-5.md)
 
