@@ -87,3 +87,29 @@ impl<E: Iterator<Item = Outcome<(Slice, Slice)>>> Iterator for ReadAhead<'_, E> 
         self.read_next().transpose()
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::super::heap::HeapWriter;
+    use super::*;
+
+    #[test]
+    fn a_reader_keeps_one_heap_file_open() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().canonicalize().unwrap();
+        let mut heap = HeapWriter::open(folder.clone()).unwrap();
+        let entries = Vec::from_iter((0..12).map(|number| {
+            let place = heap.append(&[number; 100], false).unwrap();
+            heap.close_file().unwrap();
+            Ok((Slice::from([number]), Slice::from(tessellate_wire::encode(&Value::Heap(place)))))
+        }));
+        let open_files = || {
+            let all = std::fs::read_dir("/proc/self/fd").unwrap();
+            let paths = all.filter_map(|entry| entry.ok()?.path().read_link().ok());
+            paths.filter(|path| path.starts_with(&folder)).count()
+        };
+        let reader = ReadAhead::new(entries.into_iter(), &folder, usize::MAX);
+        let read = Vec::from_iter(reader.map(|entry| (entry.unwrap().1[0], open_files())));
+        assert_eq!(read, Vec::from_iter((0..12).map(|number| (number, 1))));
+    }
+}
