@@ -432,6 +432,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Stalls
 
+- [Sign-ins that came together never ended, and kept strangers' changes waiting](sign-ins-collapse-consensus.md)
 - [Editors waited over 3 s at an empty relay after an outage](editors-wait-at-an-empty-relay.md)
 - [A thousand links or versions at once froze a device](bursts-of-calls-freeze-a-device.md)
 - [A second change of token keys stalled a device](token-pauses-outlive-an-outage.md)
@@ -541,6 +542,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Operators and disks
 
+- [A node with nearly all its connections exited when viewers opened long boards](cold-reads-use-up-descriptors.md)
 - **Partly open:** [Compaction fell behind while idle, and the store then hung for good](compaction-falls-behind.md)
 - **Partly open:** [An old node that was given the newcomer's key went on as its twin](replaced-node-gets-the-new-key.md)
 - [Two relays with the same wrong clock gave devices their date](two-wrong-clocks-give-the-date.md)
