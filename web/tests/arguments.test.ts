@@ -63,7 +63,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
     for (const [target, methods, table] of calls) {
       // So that a new call is not left out. The others are private, or throw at once.
       for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(methods)))
-        if (typeof value === 'function' && value.length > 0 && !table[name] && !/^(constructor|board|space|followList|receive|stop|change|ask)$/.test(name))
+        if (typeof value === 'function' && value.length > 0 && !table[name] && !/^(constructor|board|space|followList|receive|stop|change|changeOwn)$/.test(name))
           console.log('not tried:', name);
       for (const [name, parameters] of Object.entries(table))
         for (const [index, kind] of parameters.entries())

@@ -59,11 +59,13 @@ test('a wait among many is asked in the turn after its rows have been loaded', (
 test('a keystroke passes a flood of calls, but not a removal', () => {
   const inbox = new Inbox({ requestTurn: () => undefined, core: { prepareBoard: () => true } }, () => true);
   const handled: string[] = [];
-  const add = (name: string, request: object, viewed?: string) =>
-    inbox.add({ request: request as Request, handle: () => void handled.push(name) }, viewed);
-  range(MANY).forEach(() => add('file', { type: 'call', method: 'addAttachment', args: ['space-1'] }));
+  const add = (name: string, request: object, subject: string) =>
+    inbox.add({ tab: 'tab', request: request as Request, subject, handle: () => void handled.push(name) });
+  range(MANY).forEach(() =>
+    add('file', { type: 'call', method: 'addAttachment', args: ['space-1'] }, 'space-1'),
+  );
   add('first', { type: 'edit', view: 'a' }, 'space-2');
-  add('removal', { type: 'call', method: 'change', args: ['space'] });
+  add('removal', { type: 'call', method: 'shutOut', args: ['space'] }, 'space');
   add('second', { type: 'edit', view: 'a' }, 'space-2');
   assert.ok(handled.indexOf('first') <= 32 && handled.at(-1) === 'first');
   range(MANY).forEach(() => inbox.beginTurn());

@@ -61,13 +61,16 @@ export abstract class Group {
     check.options({ options });
     check.flag({}, { keepInvites: options.keepInvites });
     const change = options.keepInvites ? { removeKeepingInvites: user } : { remove: user };
-    const { endedInvites } = await this.ask(change, user);
+    const { endedInvites } = await (user === this.client.user
+      ? this.changeOwn(change)
+      : this.client.tab.call('shutOut', this.group, change));
     return { endedInvites };
   }
 
   async setRole(user: UserId, role: Role): Promise<void> {
     check.text({ user, role });
-    return this.change({ setRole: [user, role] }, role === 'viewer' ? user : undefined);
+    const change: Change = { setRole: [user, role] };
+    await (user === this.client.user ? this.changeOwn(change, role === 'viewer') : this.change(change));
   }
 
   async rename(title: string): Promise<void> {
@@ -87,8 +90,8 @@ export abstract class Group {
   }
 
   /** Commits once another member is online, since a device cannot make the keys that shut it out. */
-  leave(): Promise<void> {
-    return this.change('leave', this.client.user);
+  async leave(): Promise<void> {
+    await this.changeOwn('leave');
   }
 
   /** Ends the group and all its boards for every member. If it has an owner, that can {@link undelete} it for 30 days. */
@@ -142,19 +145,22 @@ export abstract class Group {
   /** Those who have joined by it stay. */
   async revokeInvite(id: string): Promise<void> {
     check.text({ id });
-    return this.change({ revokeInvite: id });
+    await this.client.tab.call('shutOut', this.group, { revokeInvite: id });
   }
 
-  private async change(change: Change, affected?: UserId): Promise<void> {
-    await this.ask(change, affected);
+  private async change(change: Change): Promise<void> {
+    await this.client.tab.call('change', this.group, change);
   }
 
   /** The device saves its user's work before that user stops writing, but only the work that it has been given. */
-  private async ask(change: Change, affected?: UserId) {
-    const { tab, user } = this.client;
-    if (affected !== user) return tab.call('change', this.group, change);
-    // The host knows what could not be stored, in any tab, and whether it is this group's.
-    if (!tab.isStored) await tab.flush().catch(() => undefined);
-    return tab.call('stopWriting', this.group, change);
+  private async changeOwn(change: Change, stopsWriting = true) {
+    const [{ tab }, { group }] = [this.client, this];
+    // This runs after the providers of subdocuments that were just loaded have been made.
+    const [outcome] = await tab.ownChanges.take(async () => {
+      // The host knows what could not be stored, in any tab, and whether it is this group's.
+      if (stopsWriting && !tab.isStored) await tab.flush().catch(() => undefined);
+      return [tab.call(stopsWriting ? 'stopWriting' : 'change', group, change)] as const;
+    });
+    return outcome;
   }
 }

@@ -22,7 +22,7 @@ import type {
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 8;
+export const PROTOCOL_VERSION = 9;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */

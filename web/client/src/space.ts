@@ -46,7 +46,6 @@ export class Space extends Group {
   /** {@link Board.purge} for many boards, in few commits. It purges none if the space lacks one of them. */
   async purge(boards: BoardId[]): Promise<void> {
     check.texts({ boards });
-    await this.batch?.made;
     return this.client.tab.call('purgeBoards', this.group, boards);
   }
 

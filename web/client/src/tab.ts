@@ -1,6 +1,7 @@
 // A tab's line to the host.
 
 import { check } from './arguments.js';
+import { ruleOf } from './call-rules.js';
 import { Candidate } from './candidate.js';
 import { type Failure, TessellateError, errorOf, failureOf, storageCleared } from './errors.js';
 import { type Location, platform, whenAborted } from './platform/index.js';
@@ -9,6 +10,7 @@ import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from '
 import { Storing } from './storing.js';
 import type { BoardId, DeviceId, Options, StoreOptions } from './types.js';
 import type { Calls } from './worker/calls.js';
+import { Turns } from './worker/turns.js';
 
 const DEFAULT_NAME = 'tessellate';
 
@@ -23,9 +25,8 @@ export function locate(options: StoreOptions): Location {
   return { ...platform.locate(options.name ?? DEFAULT_NAME), urls: { worker, wasm } };
 }
 
-/** These hand the device work for the board that they name first. */
-const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
-const DOWNLOADING = new Set<keyof Calls>(['attachment', 'readAttachment']);
+/** Titles are no board's work, and are counted under this name. */
+const LISTS = 'lists';
 
 export interface View {
   board: BoardId;
@@ -68,6 +69,8 @@ export class Tab {
   private readonly calls = new Map<number, Call>();
   /** Attachments that the tab is reading. */
   private readonly reading = new Map<Promise<unknown>, { board: BoardId; mayStall: boolean }>();
+  /** For the changes of the user's own membership, some of which wait for a {@link flush}. */
+  readonly ownChanges = new Turns();
   private readonly closed = new AbortController();
   private device: DeviceId | undefined;
   private host: Term = 0;
@@ -118,7 +121,8 @@ export class Tab {
         mayStart: true,
       } as const;
       this.send(request);
-      const endStoring = STORING.has(method) ? this.storing.begin(args[0] as BoardId) : undefined;
+      const rule = ruleOf(method);
+      const endStoring = rule.stores && this.storing.begin(rule.lists ? LISTS : (args[0] as BoardId));
       this.calls.set(request.id, { request, resolve, reject, endStoring });
     });
   }
@@ -180,7 +184,7 @@ export class Tab {
     if (reads.length > 0) await Promise.allSettled(reads);
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
     await this.call('flush');
-    await this.call('flush');
+    const awaitsList = await this.call('flush');
     const stored = [...this.views.values()]
       .filter(({ board }) => board.startsWith(group))
       .map((view) => view.store());
@@ -188,6 +192,9 @@ export class Tab {
     await Promise.allSettled(stored);
     if (this.isStoring()) await this.call('flush');
     await Promise.all(stored);
+    // A group's own flush goes on waiting for that.
+    if (awaitsList && !group)
+      throw new TessellateError('unsaved', "a call waits for a space's list, which cannot be synced now");
   }
 
   send(request: Request): void {
@@ -251,7 +258,7 @@ export class Tab {
     this.failedHost = this.host;
     for (const [id, { request, reject }] of this.calls) {
       request.mayStart = false;
-      if (DOWNLOADING.has(request.method) && this.calls.delete(id)) reject(errorOf(news));
+      if (ruleOf(request.method).downloads && this.calls.delete(id)) reject(errorOf(news));
     }
     this.onNews(news);
   }

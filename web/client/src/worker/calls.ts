@@ -36,8 +36,9 @@ export function makeCalls(
   openBoard: (id: BoardId) => OpenBoard,
   dropBoards: (group: SpaceId) => void,
   tellAll: (news: News) => void,
-  /** Whether a document in any tab holds edits that the device lacks, for this group or any. */
+  /** Whether any tab has edits or titles that the device lacks, for this group or any. */
   awaitsEdits: (group?: SpaceId) => boolean,
+  awaitsList: () => boolean,
 ) {
   const stored = async <T>(call: (core: Repeatable) => T) => {
     const result = driver.act(call);
@@ -49,14 +50,12 @@ export function makeCalls(
     await driver.outcome(change);
     return result;
   };
-  /** Work on its way in. A `Blob` takes a while to read, and so do a space's stored titles. */
+  /** Work on its way in. A `Blob` takes a while to read. */
   const reading = new Set<Promise<unknown>>();
   const awaited = <T>(work: Promise<T>) => {
     reading.add(work);
     return work.finally(() => reading.delete(work));
   };
-  const withTitles = <T>(space: SpaceId, once: Once, call: (core: Core) => T) =>
-    awaited(lists.follow(space).then(() => stored(() => once(call))));
   /** A second run would erase work that has been refused since. */
   const discardRefused = async (boards: BoardId[], once: Once) => {
     const discards: Promise<void>[] = [];
@@ -64,11 +63,13 @@ export function makeCalls(
     await Promise.all(discards);
   };
   return (once: Once, callerGone: AbortSignal) => ({
+    /** Resolves to whether a call is left that waits for a list, which cannot be synced now. */
     flush: async () => {
       await Promise.allSettled(reading);
       driver.act((core) => core.checkpoint());
       const lackOfRoom = await driver.durableOrFull();
       if (lackOfRoom) throw lackOfRoom;
+      return awaitsList();
     },
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),
@@ -126,6 +127,7 @@ export function makeCalls(
     members: (board: BoardId) => driver.act((core) => core.members(board) as Member[]),
     invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
     change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
+    shutOut: (space: SpaceId, change: Change) => driver.outcome(once((core) => core.change(space, change))),
     /** The core holds such a change back for the work that it has. It cannot wait for the rest, which may never come. */
     stopWriting: async (space: SpaceId, change: Change) => {
       if (reading.size > 0) await Promise.allSettled(reading);
@@ -168,37 +170,33 @@ export function makeCalls(
     flushBoard: (board: BoardId, withSubdocuments: boolean) =>
       lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]),
     createBoards: (space: SpaceId, titles: string[]) =>
-      withTitles(space, once, (core) =>
-        titles.map((title) => {
-          try {
-            return core.createBoard(space, title);
-          } catch (error) {
-            rethrowTrap(error);
-            return failureOf(error);
-          }
-        }),
+      stored(() =>
+        once((core) =>
+          titles.map((title) => {
+            try {
+              return core.createBoard(space, title);
+            } catch (error) {
+              rethrowTrap(error);
+              return failureOf(error);
+            }
+          }),
+        ),
       ),
-    renameBoard: async (board: BoardId, space: SpaceId, title: string) => {
-      await lists.find(space, [board]);
-      await lists.whileChanging(
+    renameBoard: (board: BoardId, space: SpaceId, title: string) =>
+      lists.whileChanging(
         space,
-        withTitles(space, once, (core) => core.renameBoard(board, title)),
-      );
-    },
-    setTrashed: async (board: BoardId, space: SpaceId, isTrashed: boolean) => {
-      await lists.find(space, [board]);
-      await lists.whileChanging(
+        stored(() => once((core) => core.renameBoard(board, title))),
+      ),
+    setTrashed: (board: BoardId, space: SpaceId, isTrashed: boolean) =>
+      lists.whileChanging(
         space,
-        withTitles(space, once, (core) => core.setTrashed(board, isTrashed)),
-      );
-    },
+        stored(() => once((core) => core.setTrashed(board, isTrashed))),
+      ),
     purgeBoards: async (space: SpaceId, boards: BoardId[]) => {
-      await lists.find(space, boards);
       await driver.outcome(once((core) => core.purgeBoards(space, boards)));
       lists.tell(space);
     },
     detachBoard: async (board: BoardId, space: SpaceId, inherit?: string) => {
-      await lists.find(space, [board]);
       // Asking again does no harm, so a new host may.
       driver.act((core) => core.detachBoard(board, inherit));
       const to = await driver.until((core) => core.detachedTo(board));

@@ -2,9 +2,21 @@
 
 import { TessellateError, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names, secretOf } from '../protocol.js';
-import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
+import type {
+  FromHost,
+  FromView,
+  Hello,
+  News,
+  Request,
+  Start,
+  Term,
+  ToEveryone,
+  ToHost,
+  ToTab,
+} from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
-import { type Calls, makeCalls } from './calls.js';
+import { CallWaits } from './call-waits.js';
+import { makeCalls } from './calls.js';
 import { Core, type CoreEvent, type Rows, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
@@ -18,22 +30,6 @@ import { StartedCalls } from './started-calls.js';
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
 const FEW_BOARDS = 32;
-/** These rest on a board's content, so they wait for edits that a provider which is connecting has yet to send. */
-const AFTER_EDITS = new Set<keyof Calls>([
-  'change',
-  'stopWriting',
-  'createInvite',
-  'exportBoard',
-  'refusedEdits',
-  'saveVersion',
-  'prepareRestore',
-  'restoreVersion',
-]);
-
-/** These fail while any tab's document holds edits that the device lacks, so all tabs are asked first. */
-const AFTER_ANSWERS = new Set<keyof Calls>(['stopWriting', 'hasUnsaved']);
-/** A frozen tab never answers, and is then taken to hold some. */
-const ANSWER_WITHIN_MS = 5000;
 
 /** What the host needs of the worker that it runs in. */
 export interface Surroundings {
@@ -53,10 +49,6 @@ interface Guest {
   views: Map<string, OpenBoard>;
   /** Aborted once the tab has gone. */
   life: AbortController;
-  /** Its calls that wait for its edits. Later ones keep their place behind them. */
-  callsAfterEdits: number;
-  /** Set while they also wait for other tabs' answers. */
-  asking?: ReturnType<typeof setTimeout>;
 }
 
 export class Host {
@@ -65,6 +57,7 @@ export class Host {
   private readonly calls: ReturnType<typeof makeCalls>;
   private readonly inbox: Inbox;
   private readonly spaces: Lists;
+  private readonly waits: CallWaits;
   private readonly started: StartedCalls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
@@ -144,6 +137,7 @@ export class Host {
       (news) => this.tellAll(news),
       () => this.tellFirstBoards(),
     );
+    this.waits = new CallWaits(this.driver, this.inbox, this.spaces, this.boards);
     this.calls = makeCalls(
       this.driver,
       this.spaces,
@@ -151,8 +145,10 @@ export class Host {
       (group) =>
         [...this.boards.keys()].filter((id) => id.startsWith(group)).forEach((id) => this.dropBoard(id)),
       (news) => this.tellAll(news),
-      (group = '') =>
-        [...this.boards.values()].some((board) => board.id.startsWith(group) && board.awaitsEdits),
+      (group) =>
+        this.waits.awaitsList(group) ||
+        [...this.boards.values()].some((board) => board.id.startsWith(group ?? '') && board.awaitsEdits),
+      () => this.waits.awaitsList(),
     );
   }
 
@@ -160,12 +156,29 @@ export class Host {
     if (message.type === 'hello') return this.welcome(message.tab, message);
     const tab = this.tabs.get(message.tab);
     if (!tab || message.host !== this.term) return;
-    const viewed = 'view' in message ? tab.views.get(message.view)?.id : undefined;
-    this.inbox.add({ request: message, handle: () => this.handle(tab, message) }, viewed);
+    this.inbox.add({
+      tab: message.tab,
+      request: message,
+      subject: this.subjectOf(tab, message),
+      prepare: () => (message.type === 'call' ? this.waits.before(message, tab.views) : undefined),
+      handle: (failed) => this.handle(tab, message, failed),
+    });
   }
 
-  private handle(tab: Guest, message: Exclude<ToHost, Hello>): void {
-    if (message.type === 'call') return void this.answerInOrder(tab, message);
+  private subjectOf(tab: Guest, request: Request): BoardId | undefined {
+    if ('view' in request && request.type !== 'open') return tab.views.get(request.view)?.id;
+    const name = request.type === 'call' ? request.args[0] : request.type === 'open' && request.board;
+    try {
+      return typeof name === 'string' ? this.core.boardId(name) : undefined;
+    } catch (error) {
+      // It names something else, or will say itself what is wrong with the id.
+      rethrowTrap(error);
+      return undefined;
+    }
+  }
+
+  private handle(tab: Guest, message: Exclude<ToHost, Hello>, failed?: { error: unknown }): void {
+    if (message.type === 'call') return void this.answer(tab, message, failed);
     if (message.type === 'answered') return this.started.forget(message.tab, message.id);
     try {
       this.receiveFromView(tab, message);
@@ -226,7 +239,6 @@ export class Host {
       tell: this.behindDisk(post),
       views: new Map(),
       life: new AbortController(),
-      callsAfterEdits: 0,
     };
     this.tabs.set(id, tab);
     const forget = () => {
@@ -238,7 +250,7 @@ export class Host {
     };
     // The lock comes free when the tab has gone. Its last messages may still be on their way.
     this.worker.onLockFree(name, () => {
-      setTimeout(() => this.inbox.add({ request: undefined, handle: forget }), LINGER_MS);
+      setTimeout(() => this.inbox.add({ tab: id, handle: forget }), LINGER_MS);
     });
     return tab;
   }
@@ -262,40 +274,16 @@ export class Host {
     };
   }
 
-  private async answerInOrder(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
-    const areEditsComing = () => [...tab.views].some(([view, board]) => board.expectsEditsOf(view));
-    const asksTabs = AFTER_ANSWERS.has(call.method);
-    if (asksTabs) this.askAboutUnsent(tab);
-    const mustWait = () =>
-      areEditsComing() || (!!tab.asking && [...this.boards.values()].some((board) => board.awaitsAnswers));
-    if ((asksTabs || AFTER_EDITS.has(call.method)) && (tab.callsAfterEdits > 0 || mustWait())) {
-      tab.callsAfterEdits++;
-      await this.driver.until(() => !mustWait() || undefined);
-      // The store may have to load the call's board again.
-      const handle = () => {
-        tab.callsAfterEdits--;
-        void this.answer(tab, call);
-      };
-      this.inbox.add({ request: call, handle });
-    } else {
-      await this.answer(tab, call);
-    }
-  }
-
-  private askAboutUnsent(tab: Guest): void {
-    for (const board of this.boards.values()) board.askAboutUnsent();
-    clearTimeout(tab.asking);
-    tab.asking = setTimeout(() => {
-      tab.asking = undefined;
-      this.driver.requestTurn();
-    }, ANSWER_WITHIN_MS);
-  }
-
-  private async answer(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
+  private async answer(
+    tab: Guest,
+    call: ToHost & { type: 'call' },
+    failed?: { error: unknown },
+  ): Promise<void> {
     const { id, method, args, mayStart } = call;
     const calls = this.calls(this.started.once(call.tab, id, mayStart), tab.life.signal);
     const reply = () => ({ type: 'reply', id, isListed: this.started.has(call.tab, id) }) as const;
     try {
+      if (failed) throw failed.error;
       const result = await (calls[method] as (...args: unknown[]) => unknown)(...args);
       tab.tell({ ...reply(), result });
     } catch (error) {

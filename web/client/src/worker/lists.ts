@@ -3,7 +3,7 @@
 import { TessellateError } from '../errors.js';
 import type { News } from '../protocol.js';
 import type { BoardId, ListedBoard, SpaceId } from '../types.js';
-import { type BoardStatus, type Core, Wait } from './core.js';
+import { type BoardStatus, type Core, Wait, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 
 /**
@@ -85,10 +85,18 @@ export class Lists {
     } while (!this.driver.core.isListSynced(space));
   }
 
-  /** Syncs the list if it lacks one of the boards, since the device may be new. */
-  async find(space: SpaceId, boards: BoardId[]): Promise<void> {
-    await this.follow(space);
-    if (!this.driver.act((core) => boards.every((board) => core.knowsBoard(board)))) await this.sync(space);
+  /** Syncs the list if it lacks one of the boards, since the device may be new. Returns nothing if it has them all. */
+  find(space: SpaceId, boards: BoardId[]): Promise<void> | undefined {
+    const knowsAll = (core: Core) =>
+      core.followList(space) && boards.every((board) => core.knowsBoard(board));
+    try {
+      if (this.followed.has(space) && this.driver.act(knowsAll)) return undefined;
+    } catch (error) {
+      // The call will say itself what is wrong with an id.
+      rethrowTrap(error);
+      return undefined;
+    }
+    return this.follow(space).then(() => (this.driver.act(knowsAll) ? undefined : this.sync(space)));
   }
 
   /** Resolves once the boards' work so far is saved. */

@@ -25,12 +25,15 @@ export async function readBoard(driver: Driver, board: BoardId, needsSync: boole
     if (standing === 'outsider') return false;
     if (standing === 'joining') return hasWaited ? false : undefined;
     if (caughtUp && (needsSync ? nowMs > behindAtMs + CONFIRMED_WITHIN_MS : hasWaited)) return false;
-    if (driver.isInReach || nowMs < driver.inReachAtMs + REACH_WITHIN_MS) return undefined;
+    if (mayBeInReach(driver)) return undefined;
     // The own relay may hold saved edits, although it is cut off.
     return caughtUp || isOffline(driver) || nowMs > askedAtMs + CONFIRMED_WITHIN_MS ? false : undefined;
   };
   return driver.until(outcome, { subject: board, isTimed: true });
 }
+
+export const mayBeInReach = (driver: Driver): boolean =>
+  driver.isInReach || performance.now() < driver.inReachAtMs + REACH_WITHIN_MS;
 
 export const isOffline = (driver: Driver): boolean =>
   (driver.core.connectivity() as Connectivity).state === 'offline';
