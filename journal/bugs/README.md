@@ -543,6 +543,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 ## Operators and disks
 
 - [A node with nearly all its connections exited when viewers opened long boards](cold-reads-use-up-descriptors.md)
+- [A rebuilt relay of one node unblocked everyone](lost-machine-unblocks-users.md)
+- [Two commands signed two maps of one version](two-commands-sign-one-map-version.md)
 - **Partly open:** [Compaction fell behind while idle, and the store then hung for good](compaction-falls-behind.md)
 - **Partly open:** [An old node that was given the newcomer's key went on as its twin](replaced-node-gets-the-new-key.md)
 - [Two relays with the same wrong clock gave devices their date](two-wrong-clocks-give-the-date.md)

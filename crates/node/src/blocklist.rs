@@ -69,9 +69,13 @@ impl Blocklist {
         Hash::of("tessellate blocklist", self)
     }
 
-    pub(crate) fn load(dir: &Path) -> anyhow::Result<Blocklist> {
-        let path = dir.join(files::BLOCKLIST);
-        Ok(path.exists().then(|| toml_file::read(&path, toml_file::parse)).transpose()?.unwrap_or_default())
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        files::replace(path, toml::to_string(self)?.as_bytes())
+    }
+
+    /// It is empty if there is no file.
+    pub fn load(path: &Path) -> anyhow::Result<Blocklist> {
+        Ok(path.exists().then(|| toml_file::read(path, toml_file::parse)).transpose()?.unwrap_or_default())
     }
 }
 
@@ -90,7 +94,7 @@ struct Lists {
 impl Keeper {
     /// Call it before devices can connect, so that the core hears of the list first.
     pub fn open(dir: &Path, mailbox: Mailbox) -> anyhow::Result<Arc<Keeper>> {
-        let in_force = Blocklist::load(dir)?;
+        let in_force = Blocklist::load(&dir.join(files::BLOCKLIST))?;
         mailbox.post(Input::BlockedUsers(in_force.blocked()));
         let lists = Mutex::new(Lists { stored: in_force.digest(), in_force });
         Ok(Arc::new(Keeper { dir: dir.to_owned(), mailbox, lists }))
@@ -106,7 +110,7 @@ impl Keeper {
         in_force.merge(other);
         if in_force.digest() != *stored {
             self.mailbox.post(Input::BlockedUsers(in_force.blocked()));
-            files::replace(&self.dir.join(files::BLOCKLIST), toml::to_string(in_force)?.as_bytes())?;
+            in_force.save(&self.dir.join(files::BLOCKLIST))?;
             *stored = in_force.digest();
         }
         Ok(())

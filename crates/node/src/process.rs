@@ -114,7 +114,10 @@ pub fn check(config: &Path) -> anyhow::Result<()> {
     rustix::fs::access(nearest.join("."), rustix::fs::Access::WRITE_OK)
         .with_context(|| format!("cannot keep a store in {}", data.display()))?;
     BucketJobs::check(&home)?;
-    Watcher::new(&home).and(Blocklist::load(&home.dir)).and(Endorsements::load(&home.dir)).map(drop)
+    Watcher::new(&home)
+        .and(Blocklist::load(&home.dir.join(files::BLOCKLIST)))
+        .and(Endorsements::load(&home.dir))
+        .map(drop)
 }
 
 /// A signal that comes after the driver's last turn would otherwise be lost when the node starts over.

@@ -248,6 +248,10 @@ fn init_node(
         metrics: None,
         balancers: Default::default(),
     };
+    let blocklist = seat.blocklist()?;
+    if !blocklist.blocked().is_empty() {
+        blocklist.save(&dir.join(files::BLOCKLIST))?;
+    }
     if is_spare {
         files::replace(&dir.join(files::SPARE), b"")?;
     }

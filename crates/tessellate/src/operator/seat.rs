@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tessellate_node::Blocklist;
 use tessellate_node::files::{self, KeyFile};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Amendment;
@@ -122,6 +123,7 @@ impl Seat {
         change: impl FnOnce(&mut Operator, Vec<NodeInfo>),
         is_taken: impl FnOnce(&Charter) -> anyhow::Result<bool>,
     ) -> anyhow::Result<bool> {
+        let _turn = self.await_turn()?;
         let mut ledger = self.current_ledger()?;
         let numbers = nodes.iter().map(|node| node.number);
         ledger.highest_number = Some(numbers.fold(self.highest_number(&ledger), u16::max));
@@ -158,6 +160,7 @@ impl Seat {
     }
 
     pub fn endorse(&self, amendment: &Amendment) -> anyhow::Result<Signature> {
+        let _turn = self.await_turn()?;
         let mut ledger = self.ledger()?;
         if let Some(earlier) = ledger.endorsed.iter().find(|earlier| earlier.follows == amendment.follows) {
             ensure!(
@@ -174,6 +177,29 @@ impl Seat {
     /// Fails if these keys have signed a later map than the file has.
     pub fn ensure_current(&self) -> anyhow::Result<()> {
         self.current_ledger().map(drop)
+    }
+
+    /// Has the nodes' rulings too, as the last `block` or `unblock` found them, and so outlasts every node.
+    pub fn blocklist(&self) -> anyhow::Result<Blocklist> {
+        Blocklist::load(&self.blocklist_path())
+    }
+
+    pub fn keep_blocklist(&self, list: &Blocklist) -> anyhow::Result<()> {
+        let _turn = self.await_turn()?;
+        let mut kept = self.blocklist()?;
+        kept.merge(list);
+        kept.save(&self.blocklist_path())
+    }
+
+    fn blocklist_path(&self) -> PathBuf {
+        self.paths.keys.with_added_extension("blocked")
+    }
+
+    /// Commands read and replace the files beside the keys in turn, each until it drops what this returns.
+    fn await_turn(&self) -> anyhow::Result<File> {
+        let folder = File::open(files::folder_of(&self.paths.keys))?;
+        folder.lock()?;
+        Ok(folder)
     }
 
     fn current_ledger(&self) -> anyhow::Result<Ledger> {

@@ -82,10 +82,15 @@ impl Command {
 
 impl Ruling {
     fn spread(self, is_blocked: bool) -> anyhow::Result<()> {
-        let mut relay = InReach::find(self.relay)?;
+        let mut fleet = Fleet::open(self.relay)?;
+        let mut relay = InReach::among(&mut fleet)?;
         let mut list = relay.blocklist()?;
+        list.merge(&fleet.seat.blocklist()?);
         list.rule(self.user, is_blocked, SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?)?;
         relay.ask(|caller, node| caller.offer_blocklist(node, &list))?;
+        if let Err(error) = fleet.seat.keep_blocklist(&list) {
+            output::note(format!("note: only the nodes have the list, so it is lost with them: {error:#}"));
+        }
         let (reached, all) = (relay.nodes.len(), relay.caller.nodes().len());
         if reached < all {
             output::note("The other nodes get it from these when they are back.");
@@ -99,7 +104,10 @@ impl Ruling {
 
 impl InReach {
     fn find(relay: Whereabouts) -> anyhow::Result<InReach> {
-        let mut fleet = Fleet::open(relay)?;
+        InReach::among(&mut Fleet::open(relay)?)
+    }
+
+    fn among(fleet: &mut Fleet) -> anyhow::Result<InReach> {
         let (nodes, _) = successes(fleet.survey())?;
         Ok(InReach { caller: fleet.caller(), nodes })
     }

@@ -127,6 +127,37 @@ async fn a_block_ends_sessions_and_outlasts_restarts_and_reaches_a_node_that_was
 }
 
 #[test]
+fn a_relay_whose_only_node_is_rebuilt_still_blocks_its_users() {
+    let mut relays = Relays::start();
+    let user = relays.user("alice").user;
+    order(&relays, &format!("block --user {user}")).expect(0);
+    relays.kill([0]);
+    let dir = relays.node(0).dir.clone();
+    let settings = std::fs::read(dir.join("node.toml")).unwrap();
+    for file in ["node.toml", "blocklist.toml"] {
+        std::fs::remove_file(dir.join(file)).unwrap();
+    }
+    order(&relays, &format!("init-node --number 0 --dir {}", dir.display())).expect(0);
+    std::fs::write(dir.join("node.toml"), settings).unwrap();
+    relays.restart([0]);
+    eventually(|| relays.node(0).report().is_ok());
+    assert!(order(&relays, "blocked").expect(0).contains(&user));
+}
+
+#[test]
+fn commands_that_start_together_sign_no_two_maps_of_one_version() {
+    let relays = Relays::start();
+    let line = |_| format!("add-node {} --unchecked --node {}", seat("washington"), free_address());
+    let (dir, lines) = (&relays.cluster.dir, [(); 16].map(line));
+    let outcomes = std::thread::scope(|scope| {
+        lines.each_ref().map(|line| scope.spawn(|| operator(dir, line))).map(|it| it.join().unwrap())
+    });
+    let mut versions = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.stdout.lines().next()));
+    versions.sort();
+    assert!(!versions.is_empty() && versions.windows(2).all(|pair| pair[0] != pair[1]), "{versions:?}");
+}
+
+#[test]
 fn a_node_that_started_alone_with_no_blocklist_asks_again() {
     let mut relays = Relays::start_with(2, |_| {});
     let user = relays.user("alice").user;
