@@ -1,5 +1,7 @@
 # Should an unsynced `board set` yield?
 
+[A later decision](a-set-is-an-ordinary-edit.md) has ended dated clients, and lets two relays save a postponed edit.
+
 **Yes, by a comparison, and not by its Yjs client.** [The last section](#the-rule-that-stands) has that rule. Those before it describe an attempt with low clients, which was [taken back](#why-it-was-taken-back) before any release and is in [a patch](an-unsynced-set-yields.patch).
 
 **The problem.** Release 0.7 let an offline `board set` [beat every value that it had not read](bugs/offline-set-loses-to-an-older-value.md), by a Yjs client that began with the date. So an offline `set` and `unset` deleted another member's later saved value in 10 keys of 10, and a fast clock outranked later edits.

@@ -31,6 +31,8 @@ pub const LOOK_FOR_PONG_EVERY: Duration = Duration::from_millis(100);
 pub const ABSENT_FOR: Duration = Duration::from_secs(30);
 /// A turn is this late: the rest is a stall, in which the device's timers stand still.
 pub const USUAL_LATENESS: Duration = Duration::from_millis(20);
+/// A turn is this late: the device has slept, and its boards need a fresh sync before they get a version.
+pub const ASLEEP_AFTER: Duration = Duration::from_secs(60);
 /// An app that has not answered is asked for a token again.
 pub const TOKEN_WITHIN: Duration = Duration::from_secs(20);
 /// After its answer: it may be asked again. It doubles, so that no relay can make devices flood the app's server.
@@ -69,6 +71,8 @@ pub const BARE_MAJORITY_READY_WITHIN: Duration = Duration::from_secs(8);
 pub const BID_LASTS: Duration = Duration::from_secs(30);
 /// A bid has yet to be saved and followed by a sync: the restore goes ahead without that.
 pub const BID_CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+/// The device has lost its majority: restores go ahead without their turns.
+pub const MAJORITY_RETURNS_WITHIN: Duration = Duration::from_secs(5);
 /// A restore waits for its turn: the device looks again.
 pub const TURN_REVIEWED_EVERY: Duration = Duration::from_millis(25);
 /// Work still waits for the device's own removal: it asks whether the cells that this needs have a majority.

@@ -45,8 +45,7 @@ pub use document::YrsDocument;
 #[doc(hidden)]
 pub use document::fold as fold_updates;
 pub use document::{
-    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Outranking, Showing, ValueId,
-    VersionId, merge_updates,
+    Added, BadUpdate, BoardState, Contest, Document, MapKey, Showing, ValueId, VersionId, merge_updates,
 };
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;

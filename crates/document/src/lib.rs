@@ -7,13 +7,13 @@
 pub mod blob_name;
 mod block;
 mod catalogue;
-mod contest;
 mod copies;
 mod gate;
 mod ids;
 mod json;
 mod lineage;
 mod losers;
+mod map_values;
 #[cfg(feature = "yrs")]
 mod mending;
 #[cfg(feature = "yrs")]
@@ -41,7 +41,7 @@ use bytes::Bytes;
 
 pub use catalogue::VersionId;
 pub use catalogue::{Catalogue, Entry, Holding, Luggage};
-pub use contest::{Contest, KeyOutcome, MapKey, Outranking, ValueId};
+pub use map_values::{Contest, MapKey, ValueId};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;

@@ -23,7 +23,8 @@ enum Home {
 }
 
 /// A type's sequence, or all the values that one of its keys has had. It comes after the chain of its parent.
-struct Chain {
+struct Chain<'a> {
+    name: (Parent<'a>, Option<&'a str>),
     parent: Option<Id>,
     /// Under a key, the first value that outranks the other first ones.
     head: Option<usize>,
@@ -36,9 +37,9 @@ enum Fate {
     Dropped,
 }
 
-struct Layout {
+struct Layout<'a> {
     homes: Vec<Home>,
-    chains: Vec<Chain>,
+    chains: Vec<Chain<'a>>,
     /// For a block under a key, the block that outranks all others that were set after any of its ids.
     successors: Vec<Option<usize>>,
 }
@@ -106,21 +107,25 @@ impl<'a> Union<'a> {
         wanted.map(|(block, _)| block.ids).collect()
     }
 
-    /// All the values that a key has had, and the last of them.
-    pub fn values_under(&self, parent: Parent, key: &str) -> Option<(IdSet, Id)> {
+    /// The last value of a key, which may be a deleted one.
+    pub fn last_under(&self, parent: Parent, key: &str) -> Option<Id> {
         let layout = Layout::of(self);
-        let placed = || self.blocks.iter().zip(&layout.homes);
-        let chain = placed().find_map(|(block, home)| match home {
-            Home::In(chain) if block.anchor == (Anchor::Inside { parent, key: Some(key) }) => Some(*chain),
-            _ => None,
-        })?;
-        let ids =
-            placed().filter(|(_, home)| **home == Home::In(chain)).map(|(block, _)| block.ids).collect();
-        Some((ids, self.blocks[layout.winner(&layout.chains[chain])?].ids.last()))
+        let chain = layout.chains.iter().find(|chain| chain.name == (parent, Some(key)))?;
+        Some(self.blocks[layout.winner(chain)?].ids.last())
+    }
+
+    /// For each block, the key of this parent under which it lies.
+    pub fn keys_under(&self, parent: Parent) -> Vec<Option<&'a str>> {
+        let layout = Layout::of(self);
+        let key_of = |home: &Home| match home {
+            Home::In(chain) => Some(layout.chains[*chain].name).filter(|name| name.0 == parent)?.1,
+            Home::Unknown | Home::Nowhere => None,
+        };
+        layout.homes.iter().map(key_of).collect()
     }
 
     /// Also deletes the values that are overwritten.
-    fn lay_out(&mut self) -> (Layout, Vec<Fate>) {
+    fn lay_out(&mut self) -> (Layout<'a>, Vec<Fate>) {
         let layout = Layout::of(self);
         self.deleted = self.deleted.runs().chain(layout.overwritten(&self.blocks)).collect();
         let fates = self.fates(&layout);
@@ -170,9 +175,9 @@ impl<'a> Union<'a> {
     }
 }
 
-impl Layout {
+impl<'a> Layout<'a> {
     /// Places the blocks in an order in which Yjs could merge them.
-    fn of(union: &Union) -> Layout {
+    fn of(union: &Union<'a>) -> Layout<'a> {
         let (blocks, count) = (&union.blocks, union.blocks.len());
         let mut layout =
             Layout { homes: vec![Home::Unknown; count], chains: Vec::new(), successors: vec![None; count] };
@@ -204,7 +209,7 @@ impl Layout {
     }
 
     /// `bases` are the blocks that have its references.
-    fn place<'a>(
+    fn place(
         &mut self,
         blocks: &[Block<'a>],
         index: usize,
@@ -221,7 +226,8 @@ impl Layout {
             (Anchor::Inside { .. }, Some(parent)) if blocks[parent].kind() != kind::TYPE => Home::Nowhere,
             (Anchor::Inside { parent, key }, _) => {
                 let chain = *named.entry((parent, key)).or_insert_with(|| {
-                    self.chains.push(Chain { parent: block.references().next(), head: key.map(|_| index) });
+                    let (name, head) = ((parent, key), key.map(|_| index));
+                    self.chains.push(Chain { name, parent: block.references().next(), head });
                     self.chains.len() - 1
                 });
                 let head = &mut self.chains[chain].head;

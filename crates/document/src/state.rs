@@ -497,7 +497,7 @@ impl BoardState {
     }
 }
 
-fn is_readable(update: &&[u8]) -> bool {
+pub(super) fn is_readable(update: &&[u8]) -> bool {
     Reader::new(update).update(drop).is_ok()
 }
 

@@ -59,10 +59,13 @@ impl Doubts {
 
     /// Whether the relays cannot all have been restored, by this disk's own proof or the word of two that are sure.
     pub fn is_sure(&self, unix_s: u64) -> bool {
-        !self.is_founding
-            && !self.is_lost
-            && self.lives_before.is_none()
-            && !is_recent(self.unsure_unix_s, unix_s)
+        !is_recent(self.last_unsure_s(unix_s), unix_s)
+    }
+
+    /// When the relays may last have been restored as a whole. That is now, while a recovery has yet to tell.
+    pub fn last_unsure_s(&self, unix_s: u64) -> Option<u64> {
+        let is_open = self.is_founding || self.is_lost || self.lives_before.is_some();
+        if is_open { Some(unix_s) } else { self.unsure_unix_s }
     }
 }
 

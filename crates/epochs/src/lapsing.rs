@@ -23,6 +23,10 @@ impl Epochs {
     /// Looks at a few kept groups from `from` on, and returns the next. Call it only with the agreed date, and while
     /// the node has all that three other relays have.
     pub fn end_lapsed(&mut self, host: &mut impl Host, from: &[u8], unix_s: u64) -> Option<GroupId> {
+        // A device may yet hand back the epoch in which the owner brought the group back.
+        if !self.memory.doubts.is_sure(unix_s) {
+            return None;
+        }
         let mut kept = KEPT.across_groups(host.store(), from, GROUPS_PER_STEP + 1).into_iter();
         for (group, until) in kept.by_ref().take(GROUPS_PER_STEP) {
             if unix_s > until.saturating_add(GRACE_S) && self.memory.owns(group) {

@@ -350,6 +350,11 @@ impl Epochs {
         self.memory.doubts.restored_unix_s()
     }
 
+    /// Like that, but also for a node that has been filled by such relays, and `unix_s` while it cannot tell yet.
+    pub fn last_unsure_s(&self, unix_s: u64) -> Option<u64> {
+        self.memory.doubts.last_unsure_s(unix_s)
+    }
+
     fn handle_report(&mut self, host: &mut impl Host, from: NodeId, footing: Footing, report: Report) {
         if !self.memory.trusts(host, from, &report) {
             return;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessellate_device::{BadUpdate, BoardState, Document, KeyOutcome, MapKey, YrsDocument};
+use tessellate_device::{BadUpdate, BoardState, Document, YrsDocument};
 use tessellate_wire::Topic;
 use yrs::{Transact, Transaction, TransactionMut};
 
@@ -53,7 +53,12 @@ impl Board {
                 state.device.revert_document(self.id);
                 return Err(BadUpdate("a board does not carry what is inside a subdocument; edit it through `Board::subdocument`".into()).into());
             }
-            Ok(update.map(|update| state.device.submit_edit(self.id, update)).transpose()?)
+            let is_worn = document.is_worn();
+            let edit = update.map(|update| state.device.submit_edit(self.id, update)).transpose()?;
+            if is_worn {
+                state.device.revert_document(self.id);
+            }
+            Ok(edit)
         })
     }
 
@@ -107,13 +112,6 @@ impl Board {
     /// Like [`Board::read`], but on a copy that also has the edits which were refused.
     pub fn read_with_refused<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
         Ok(look(&self.copy_with_refused()?.doc().transact()))
-    }
-
-    /// What has become of an own `update` of a key, or with an empty one, what would become of an edit now.
-    /// `None` while an edit of another's that may yet count is being downloaded.
-    #[doc(hidden)]
-    pub fn outcome_of(&self, key: MapKey, update: &[u8]) -> Result<Option<KeyOutcome>> {
-        self.shared().act(|state| Ok(state.device.outcome_of(self.id, key, update)))
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.

@@ -57,9 +57,7 @@ pub use tessellate_device::{
     VersionError, VersionId, check_import,
 };
 #[doc(hidden)]
-pub use tessellate_device::{
-    Condition, Contest, DialReason, KeyEdit, KeyOutcome, MapKey, MoveReason, Postponed, merge_updates,
-};
+pub use tessellate_device::{Condition, DialReason, KeyEdit, MapKey, MoveReason, Postponed, merge_updates};
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{
     BlobId, BoardId, BoardKey, DeviceId, Federation, GroupId, NodeId, RelayId, UserId,

@@ -1,9 +1,11 @@
 //! The waits of the core's postponed edits, which only the command line makes.
 
-use tessellate_device::{Condition, KeyEdit, MapKey, Outranking, Postponed};
-use tokio::time::{Instant, timeout_at};
+use tessellate_device::{Condition, KeyEdit, MapKey, Postponed};
+use tokio::time::{Duration, Instant, sleep, timeout_at};
 
 use crate::{Board, BoardId, Client, Error, Result};
+
+const DOWNLOAD_POLLED_EVERY: Duration = Duration::from_millis(10);
 
 /// Why postponed edits have not been made.
 pub enum Unmade {
@@ -21,6 +23,15 @@ impl Client {
 
     pub fn postponed(&self, id: BoardId) -> Result<Vec<Postponed>> {
         self.shared.read(|state| Ok(state.device.postponed(id)?))
+    }
+
+    /// An edit of a detached board's old copy would reach the new one without having seen its values.
+    pub fn check_unmoved(&self, id: BoardId) -> Result<()> {
+        self.board_status(id)?.moved_to.map_or(Ok(()), |to| Err(tessellate_device::Error::Moved(to).into()))
+    }
+
+    pub fn can_save(&self) -> Result<bool> {
+        self.shared.read(|state| Ok(state.device.can_save()))
     }
 
     pub fn boards_with_postponed(&self) -> Result<Vec<BoardId>> {
@@ -52,12 +63,35 @@ impl Board {
         }
     }
 
-    pub fn if_unchanged(&self, key: MapKey) -> Result<Condition> {
-        self.shared().read(|state| Ok(state.device.if_unchanged(self.id(), key)?))
+    /// Makes those that need no majority. Call it once the relays in reach have been read.
+    pub fn send_postponed_to_minority(&self) -> Result<Vec<Unmade>> {
+        self.shared().act(|state| {
+            let ready = state.device.postponed_for_a_minority(self.id())?;
+            // They are refused only after a sync, which may show that the device has its right back.
+            let has_moved = state.device.board_status(self.id()).moved_to.is_some();
+            if ready.is_empty() || has_moved || state.device.check_writable(self.id()).is_err() {
+                return Ok(Vec::new());
+            }
+            Ok(state.device.make_postponed(self.id(), &ready)?.into_iter().map(Unmade::Overtaken).collect())
+        })
     }
 
-    pub fn outranking_client(&self, key: MapKey) -> Result<Option<Outranking>> {
-        self.shared().act(|state| Ok(state.device.outranking_client(self.id(), key)))
+    pub fn if_unchanged(&self, key: MapKey) -> Result<Condition> {
+        self.shared().act(|state| Ok(state.device.if_unchanged(self.id(), key)?))
+    }
+
+    pub async fn is_undecided(&self, key: MapKey<'_>) -> Result<bool> {
+        let is_undecided = || self.shared().act(|state| Ok(state.device.is_undecided(self.id(), key)));
+        loop {
+            match is_undecided()? {
+                Some(is_undecided) => return Ok(is_undecided),
+                None => sleep(DOWNLOAD_POLLED_EVERY).await,
+            }
+        }
+    }
+
+    pub fn refused_values(&self, map: &str) -> Result<Vec<KeyEdit>> {
+        self.shared().read(|state| Ok(state.device.refused_values(self.id(), map)?))
     }
 
     pub fn supersede_postponed(&self, key: MapKey) -> Result<Option<Postponed>> {

@@ -120,7 +120,10 @@ export class Board extends Group {
     return parts.length > 1 ? mergeUpdates(parts) : parts[0];
   }
 
-  /** This device's refused edits, as one Yjs update each. That includes any whose ids the board has used otherwise. */
+  /**
+   * This device's refused edits, as one Yjs update each. That includes any whose ids the board has used otherwise, and
+   * the whole of each subdocument that was edited without a provider, which belongs in a document of its own.
+   */
   refusedEdits(): Promise<Uint8Array[]> {
     return this.client.tab.call('refusedEdits', this.id);
   }

@@ -86,6 +86,7 @@ const RULES: { [M in keyof Calls]: Rule<Parameters<Calls[M]>> } = {
 
   flushBoard: AT_ONCE,
   storeDocument: { opens: true, stores: true },
+  keepStranded: { opens: true, stores: true },
   holdsDocument: { opens: true },
   mendDocument: AT_ONCE,
   exportBoard: OPENS_AFTER_EDITS,

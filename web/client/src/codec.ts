@@ -22,6 +22,30 @@ export function encodeState(doc: Y.Doc, stateVector?: Uint8Array): Uint8Array {
   return Y.encodeStateAsUpdateV2(doc, stateVector, new Encoder());
 }
 
+/** Like {@link encodeState}, with `null` for each attribute or value that the format cannot hold. */
+export function encodeLeniently(doc: Y.Doc): Uint8Array {
+  return Y.encodeStateAsUpdateV2(doc, undefined, new LenientEncoder());
+}
+
+class LenientEncoder extends Y.UpdateEncoderV1 {
+  override writeAny(value: unknown): void {
+    this.writeOrNull(value, writeAny);
+  }
+
+  override writeJSON(value: unknown): void {
+    this.writeOrNull(value, (encoder, one) => encoding.writeVarString(encoder, JSON.stringify(one)));
+  }
+
+  private writeOrNull(value: unknown, write: (encoder: encoding.Encoder, value: unknown) => void): void {
+    try {
+      const bytes = encoding.encode((apart) => write(apart, value));
+      encoding.writeUint8Array(this.restEncoder, bytes);
+    } catch {
+      write(this.restEncoder, null);
+    }
+  }
+}
+
 class Encoder extends Y.UpdateEncoderV1 {
   override writeAny(value: unknown): void {
     writeAny(this.restEncoder, value);

@@ -11,6 +11,7 @@ import { TessellateError } from './errors.js';
 import { HalfPairs } from './half-pairs.js';
 import { OwnEdits } from './own-edits.js';
 import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
+import { StrandedEdits } from './stranded-edits.js';
 import type { Tab } from './tab.js';
 import { onlyTidies } from './tidying.js';
 import { hasChanged } from './transactions.js';
@@ -38,6 +39,7 @@ export class Courier {
   /** What the host last said to this view. */
   state: ViewState | undefined;
   view: string | undefined;
+  readonly stranded: StrandedEdits;
 
   private readonly edits: OwnEdits;
   private readonly halfPairs: HalfPairs;
@@ -77,6 +79,7 @@ export class Courier {
   ) {
     this.hasUnsent = this.mayBorrow = doc.store.clients.size > 0;
     this.halfPairs = new HalfPairs(doc);
+    this.stranded = new StrandedEdits(tab, board, doc);
     this.edits = new OwnEdits(doc, origin, {
       handleUpdate: (update, transaction) => this.send(update, transaction),
       handleMissed: () => {
@@ -151,6 +154,7 @@ export class Courier {
     if (!this.view) return;
     // The tab's `flush` waits for it, and reports a failure.
     if (this.isConnected) this.handOver().catch(() => undefined);
+    this.stranded.keepDue();
     this.tab.detach(this.view);
     this.view = this.state = this.hostStateVector = undefined;
     [this.isConnected, this.sequence, this.lastOwn] = [false, 0, 0];
@@ -197,6 +201,7 @@ export class Courier {
   private async store(): Promise<void> {
     if (this.isStored) return;
     const stored = this.isConnected ? this.handOver() : undefined;
+    this.stranded.keepDue();
     const isWhole = !this.hasUnsendable && (this.isConnected || !this.hasUnsent || (await this.compare()));
     await stored;
     if (!isWhole)
@@ -223,7 +228,7 @@ export class Courier {
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
   private async handOver(): Promise<void> {
     const contents = this.hasUnconfirmed && !this.isDropped && this.encodeAsAdopted();
-    if (!contents) return;
+    if (!contents) return this.keepIfUnencoded();
     this.hasUnsent = false;
     this.edits.noteAllSent();
     this.handovers++;
@@ -312,13 +317,19 @@ export class Courier {
     } else {
       this.noteUnsent();
     }
+    this.keepIfUnencoded();
     this.recipient.handleChange();
+  }
+
+  /** Later edits follow the one that Yjs cannot encode, so the board can take none of them either. */
+  private keepIfUnencoded(): void {
+    if (this.hasUnencoded && this.isConnected) this.stranded.keepSoon(this.doc);
   }
 
   private catchUp(board?: Uint8Array): void {
     const { view, hostStateVector } = this;
     const contents = view && hostStateVector && this.encode(hostStateVector);
-    if (!contents) return;
+    if (!contents) return this.keepIfUnencoded();
     this.mayBorrow ||= this.hasUnsent;
     this.isTidied = board && onlyTidies(contents.update, board);
     this.tab.send({

@@ -219,3 +219,9 @@ export type FromHost = ToTab & { host: Term; commits?: number };
 export type FromWorker = FromHost | { type: 'ended'; failure?: Failure; salvaged?: SalvagedBoard[] };
 
 export type ToEveryone = { type: 'host-started' } | { type: 'erasing' } | (FromHost & { type: 'failed' });
+
+/** A whole document that no edit can carry to the board. */
+export interface StrandedContents {
+  update: Uint8Array;
+  isSubdocument: boolean;
+}

@@ -132,13 +132,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       const { view, isConnected } = this.courier;
       if (view && isConnected) client.tab.send({ type: 'presence', view, update });
     });
+    const { stranded } = this.courier;
     this.inner = subdocs
-      ? new SyncedSubdocuments(doc, this.refresh, handleError, this.board.id, this.provide)
+      ? new SyncedSubdocuments(doc, this.refresh, handleError, stranded, this.board.id, this.provide)
       : undefined;
     this.outer = makers.get(options);
     this.subdocuments = this.outer
-      ? new DelegatedSubdocuments(doc, this.refresh, handleError)
-      : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, handleError));
+      ? new DelegatedSubdocuments(doc, this.refresh, handleError, stranded)
+      : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, handleError, stranded));
     if (!this.outer) noteChosenBoard(doc, this.board.id);
     if (!(this.outer && client.tab.closedBy)) this.subdocuments.start();
     if (!this.outer) doc.on('destroy', this.handleDestroy);

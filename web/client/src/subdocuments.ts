@@ -5,6 +5,7 @@ import * as Y from 'yjs';
 import { chosenBoards, isAllSent, noteInserted, rememberChosenBoards } from './chosen-boards.js';
 import { giveOwnClientId } from './client-ids.js';
 import { TessellateError } from './errors.js';
+import type { StrandedEdits } from './stranded-edits.js';
 import type { BoardId } from './types.js';
 
 /** By document, one for each of its providers. */
@@ -49,6 +50,7 @@ export abstract class Subdocuments {
     protected readonly doc: Y.Doc,
     protected readonly onChange: () => void,
     private readonly onError: (error: Error) => void,
+    private readonly kept: StrandedEdits,
   ) {}
 
   get haveStrandedEdits(): boolean {
@@ -91,6 +93,7 @@ export abstract class Subdocuments {
   protected abstract leavesTo(provider: Subdocuments): boolean;
 
   protected strand(subdoc: Y.Doc): void {
+    this.kept.keepSoon(subdoc);
     if (this.stranded.has(subdoc)) return;
     this.stranded.add(subdoc);
     const reference = subdoc._item;
@@ -106,6 +109,13 @@ export abstract class Subdocuments {
       );
       this.onChange();
     });
+  }
+
+  protected unstrand(subdoc: Y.Doc): void {
+    if (!this.stranded.delete(subdoc)) return;
+    // What is kept of an unloaded one is all that is left of its edits.
+    if (!subdoc.isDestroyed) this.kept.forget(subdoc);
+    this.onChange();
   }
 
   protected subdocumentsAround(subdoc: Y.Doc): Y.Doc[] {
@@ -186,6 +196,6 @@ export class StrandedSubdocuments extends Subdocuments {
   }
 
   protected forget(subdoc: Y.Doc): void {
-    if (this.stranded.delete(subdoc)) this.onChange();
+    this.unstrand(subdoc);
   }
 }

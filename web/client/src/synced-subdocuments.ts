@@ -5,6 +5,7 @@ import type * as Y from 'yjs';
 import { chosenBoards } from './chosen-boards.js';
 import { groupOf } from './group.js';
 import type { TessellateProvider } from './provider.js';
+import type { StrandedEdits } from './stranded-edits.js';
 import { Subdocuments } from './subdocuments.js';
 import type { BoardId, SaveState } from './types.js';
 
@@ -41,10 +42,11 @@ export class SyncedSubdocuments extends Subdocuments {
     doc: Y.Doc,
     onChange: () => void,
     onError: (error: Error) => void,
+    kept: StrandedEdits,
     readonly board: BoardId,
     private readonly provide: (board: BoardId, subdoc: Y.Doc) => TessellateProvider,
   ) {
-    super(doc, onChange, onError);
+    super(doc, onChange, onError, kept);
   }
 
   get haveGivenUp(): boolean {
@@ -136,8 +138,7 @@ export class SyncedSubdocuments extends Subdocuments {
 
   protected override forget(subdoc: Y.Doc): void {
     for (const one of this.stranded)
-      if ([one, ...this.subdocumentsAround(one)].includes(subdoc) && this.stranded.delete(one))
-        this.onChange();
+      if ([one, ...this.subdocumentsAround(one)].includes(subdoc)) this.unstrand(one);
     if (this.due.has(subdoc) && !this.isLeftToAnother(subdoc)) this.provideDue();
     if (this.providers.get(subdoc)?.awaitsConnect) this.unsent.add(subdoc);
     else this.retire(subdoc);

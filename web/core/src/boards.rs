@@ -167,6 +167,24 @@ impl Core {
         Ok(())
     }
 
+    #[wasm_bindgen(js_name = keepStranded)]
+    pub fn keep_stranded(
+        &mut self,
+        board: &str,
+        key: &str,
+        update: Vec<u8>,
+        is_subdocument: bool,
+    ) -> Result<()> {
+        self.device.keep_stranded(parse_board(board)?, key, update, is_subdocument);
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = forgetStranded)]
+    pub fn forget_stranded(&mut self, board: &str, key: &str) -> Result<()> {
+        self.device.forget_stranded(parse_board(board)?, key);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = reviewRefused)]
     pub fn review_refused(&mut self, board: &str) -> Result<()> {
         self.device.review_refused(parse_board(board)?);

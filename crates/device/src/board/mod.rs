@@ -62,7 +62,7 @@ pub(crate) use self::residue::{has_come, has_exposed_residue, has_residue, note_
 pub(crate) use self::snapshot::{can_present, is_only_being_checked};
 use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
-pub(crate) use self::versions::BoardCopy;
+pub(crate) use self::versions::{BoardCopy, Doubt, HeldCopy, Versioning};
 use crate::context::{Context, Core, Standing};
 use crate::fragment::LargeEdit;
 use crate::membership::Host;
@@ -109,12 +109,7 @@ pub(crate) struct Board<D> {
     sync_began_in: Option<u64>,
     /// The epoch of its last sync, if the device has had a connection ever since.
     followed_since: Option<u64>,
-    /// The date before which no automatic version is due.
-    pub version_due_s: u64,
-    /// It was edited while it was not synced, and so could get none.
-    pub owes_version: bool,
-    /// As it was before an edit, until the date says whether an automatic version was due.
-    pub undated_copy: Option<BoardCopy>,
+    pub versioning: Versioning,
 }
 
 /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
@@ -682,9 +677,7 @@ impl<D: Document> Board<D> {
             is_sync_new: true,
             sync_began_in: None,
             followed_since: None,
-            version_due_s: 0,
-            owes_version: false,
-            undated_copy: None,
+            versioning: Versioning::default(),
         };
         board.resync();
         board

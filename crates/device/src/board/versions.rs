@@ -19,7 +19,42 @@ pub(crate) struct BoardCopy {
     pub holding: Holding,
 }
 
+/// Where an open board stands with its automatic versions.
+#[derive(Default)]
+pub(crate) struct Versioning {
+    /// The date before which none is due.
+    pub due_s: u64,
+    /// It was edited while it was not synced, and so could get none.
+    pub is_owed: bool,
+    /// The board has been synced since it was opened.
+    pub was_synced: bool,
+    pub doubt: Option<Doubt>,
+    pub held: Option<HeldCopy>,
+}
+
+/// Why the last sync cannot say what a copy of the board shows, or to whom. Another has begun.
+#[derive(Clone, Copy)]
+pub(crate) enum Doubt {
+    /// Since this date. The connection may have died unnoticed, with others' edits unread.
+    Slept(u64),
+    Newcomer,
+}
+
+/// The board as it was before an edit, until the date is known and any doubt has ended.
+pub(crate) struct HeldCopy {
+    pub copy: BoardCopy,
+    /// How many of other devices' edits it has.
+    pub foreign_edits: u64,
+}
+
 impl<D: Document> Board<D> {
+    /// Whether the sync that a doubt waits for has ended, or has got as far as the relays in reach let it.
+    pub fn has_checked_doubt(&self) -> bool {
+        self.versioning.doubt.is_none()
+            || self.is_synced
+            || self.has_all_in_reach() && self.witnesses.has_doubts()
+    }
+
     pub fn catalogue(&self) -> Catalogue {
         self.full.as_ref().map(|full| full.content.catalogue()).unwrap_or_default()
     }

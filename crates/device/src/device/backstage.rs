@@ -265,7 +265,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 }
 
-fn count_foreign<D: Document>(board: &Board<D>, own: DeviceId) -> u64 {
+pub(super) fn count_foreign<D: Document>(board: &Board<D>, own: DeviceId) -> u64 {
     let foreign = board.merged_edits().into_iter().filter(|edits| edits.first.author != own);
     foreign.map(|edits| edits.count).fold(0, u64::saturating_add)
 }

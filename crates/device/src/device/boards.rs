@@ -84,6 +84,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Edits in the outbox still go out.
     pub fn close_board(&mut self, id: BoardId) {
+        self.release_copy(id);
         if self.note_unwatched_news(id) {
             self.news.tell(&mut self.core.context, id);
             self.report_refreshed(id);

@@ -127,7 +127,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let is_uploading = unsaved.is_some() || self.checks.doubted_boards().any(|it| it == id);
             if (!is_uploading || self.is_uninvited(id))
                 && !(self.postponed_counts.contains_key(&id)
-                    || self.has_undated_copy(id)
+                    || self.has_held_copy(id)
                     || self.is_creating(id))
             {
                 wait.stage = Stage::Edits(None);

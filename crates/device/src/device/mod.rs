@@ -5,7 +5,6 @@ mod backstage;
 mod belonging;
 mod boards;
 mod clearing;
-mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod embargoes;
 mod foreign_attachments;
@@ -98,9 +97,11 @@ pub struct Device<S, D> {
     awaited_versions: BTreeSet<crate::VersionId>,
     /// The own uploads that may have to be given up, once their board's running sync has ended.
     doubtful_uploads: Map<BoardId, BTreeSet<tessellate_wire::BlobId>>,
-    /// Those that keep a copy for an automatic version until the date is known.
-    undated_boards: Vec<BoardId>,
+    /// Those that may hold a copy for an automatic version.
+    holding_boards: Vec<BoardId>,
     reported: Connectivity,
+    /// When a report that the device was online last ceased to hold.
+    lost_majority_at: Option<Time>,
     /// The date of the last word from the relay in use, if that has a majority.
     in_touch_at: Option<u64>,
     has_failed: bool,
@@ -309,8 +310,9 @@ impl<S: Store, D: Document> Device<S, D> {
             refused_versions: BTreeSet::new(),
             awaited_versions: BTreeSet::new(),
             doubtful_uploads: Map::default(),
-            undated_boards: Vec::new(),
+            holding_boards: Vec::new(),
             reported: Connectivity::Offline,
+            lost_majority_at: None,
             in_touch_at: None,
             has_failed: false,
             stalled: Duration::ZERO,

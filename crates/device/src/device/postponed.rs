@@ -1,25 +1,24 @@
-//! Edits of a map's key that wait until the board is synced.
+//! Edits of a map's key that wait until the device has read the board.
 //!
 //! Yjs ranks two values that had not seen each other by their clients, even deleted ones. So an edit of an unread board
-//! could erase a saved value, or lose to one that is gone. These are compared with the synced board instead, and enter
-//! the outbox only if they erase nothing unseen. A backup of the store holds them too, so the board itself records which
-//! have been made. For a backup that can no longer read the board, each is also followed by a marker.
-//! An edit that is saved waits here too while a former writer's may yet beat it, and is made again only if one has.
+//! could erase a saved value, or lose to one that is gone. These are compared with what the relays in reach hold, and
+//! enter the outbox only if they erase nothing unseen. A backup of the store holds them too, so the board itself records
+//! which have been made. For a backup that can no longer read the board, each is also followed by a marker.
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BoardId, Hash, StreamId};
-use yrs::updates::decoder::Decode;
-use yrs::{Map, Out, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
+use yrs::encoding::read::Cursor;
+use yrs::{Any, Map, Out, ReadTxn, Transact, TransactionMut, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
 use crate::document::POSTPONED_MARKS;
-use crate::outbox::Request;
+use crate::outbox::{RefusedEdit, Request};
 use crate::rows::Table;
 use crate::{
-    BadUpdate, BoardState, Connectivity, Contest, Document, Error, MapKey, Outranking, Store, ValueId,
-    YrsDocument,
+    BadUpdate, BoardState, Connectivity, Contest, Document, Error, MapKey, Store, ValueId, YrsDocument,
 };
 
 /// Sets or deletes a key of one of the document's root maps.
@@ -43,10 +42,12 @@ pub struct Postponed {
 pub enum Condition {
     /// What earlier releases have promised of the edits that they left.
     Always,
-    /// It has been made once.
-    IfLost(Contest),
+    /// An earlier release has made it already.
+    Never(Contest),
     /// The key is empty, or still has the value that the device saw.
     IfUnchanged(Option<ValueId>),
+    /// The same for a device that has also read a former writer's edit, which may count or not.
+    IfEither([Option<ValueId>; 2]),
 }
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -56,12 +57,26 @@ impl<S: Store, D: Document> Device<S, D> {
         for mut old in all.extract_if(.., |old| old.edit.map_key() == new.edit.map_key()) {
             old.ids.retain(|id| !new.ids.contains(id));
             new.ids.splice(..0, old.ids);
-            if old.condition == Condition::Always && matches!(new.condition, Condition::IfUnchanged(_)) {
+            if old.condition == Condition::Always {
                 new.condition = Condition::Always;
             }
         }
         all.push(new);
         self.store_postponed(id, &all);
+    }
+
+    /// The values that refused edits of an open board give the keys of a map. An export lacks those that a value of
+    /// another member's has beaten.
+    pub fn refused_values(&self, id: BoardId, map: &str) -> Result<Vec<KeyEdit>, Error> {
+        let (refused, base) =
+            (RefusedEdit::all(&self.core.context.rows, id), self.former_copy(id).unwrap_or_default());
+        self.core.context.rows.check()?;
+        let updates = Vec::from_iter(refused.iter().map(|refused| &refused.update[..]));
+        let values = self.open_state(id)?.values_set_by(map, &updates, &base).into_iter();
+        let text = |value: &[u8]| String::try_from(Any::decode(&mut Cursor::new(value)).ok()?).ok();
+        let edit =
+            |(key, value): (_, Vec<u8>)| Some(KeyEdit { map: map.into(), key, value: Some(text(&value)?) });
+        Ok(values.filter_map(edit).collect())
     }
 
     /// Oldest first.
@@ -76,15 +91,49 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// For an edit of an open board that is postponed now.
-    pub fn if_unchanged(&self, id: BoardId, key: MapKey) -> Result<Condition, Error> {
-        Ok(Condition::IfUnchanged(self.open_state(id)?.value_id(key)))
+    pub fn if_unchanged(&mut self, id: BoardId, key: MapKey) -> Result<Condition, Error> {
+        let seen = self.open_state(id)?.value_id(key, &[]);
+        let other = self.value_if_undecided_count(id, key).filter(|other| *other != seen);
+        Ok(other.map_or(Condition::IfUnchanged(seen), |other| Condition::IfEither([seen, other])))
     }
 
-    /// Moves these to the outbox of a synced board, in one batch. It returns those that would have erased an unseen
-    /// value, and keeps their values as refused. It changes nothing if the device may not write.
+    /// Whether a former writer's edit would change the key, if a majority said that it counts. No edit can build on
+    /// that one yet, and so replace its value. `None` while such an edit is being downloaded.
+    pub fn is_undecided(&mut self, id: BoardId, key: MapKey) -> Option<bool> {
+        Some(self.value_if_undecided_count(id, key)? != self.board_state(id)?.value_id(key, &[]))
+    }
+
+    fn value_if_undecided_count(&mut self, id: BoardId, key: MapKey) -> Option<Option<ValueId>> {
+        let board = self.boards.get(&id)?;
+        let undecided =
+            if board.is_synced() { Vec::new() } else { board.undecided_updates(&mut self.core)? };
+        Some(board.state()?.value_id(key, &Vec::from_iter(undecided.iter().map(|update| &update[..]))))
+    }
+
+    /// Whether enough relays in reach take records to save an edit.
+    pub fn can_save(&self) -> bool {
+        self.core.context.link.storing_relays().len() >= SAVED_RELAYS
+    }
+
+    /// Those that need no majority once the relays in reach have been read. Only a majority shows what a deletion
+    /// has to delete.
+    pub fn postponed_for_a_minority(&mut self, id: BoardId) -> Result<Vec<Postponed>, Error> {
+        let mut all = self.postponed(id)?;
+        all.retain(|it| it.edit.value.is_some() && self.is_undecided(id, it.edit.map_key()) == Some(false));
+        Ok(all)
+    }
+
+    /// Moves these to the outbox of a board that has been read, in one batch. It returns those that would have erased
+    /// an unseen value, and keeps their values as refused. It changes nothing if the device may not write.
     pub fn make_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<Vec<KeyEdit>, Error> {
         self.check_writable(id)?;
         let (board, due) = self.due_among(id, ready)?;
+        // The new board has the same ids, and only it shows what they would erase.
+        if let Some(to) = self.moved_to(id) {
+            due.into_iter().for_each(|it| self.postpone(to.first_board(), it.clone()));
+            self.forget_postponed(id, ready);
+            return Ok(Vec::new());
+        }
         let state = self.open_state(id)?;
         let (overtaken, due): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|it| it.is_overtaken(state, &board));
@@ -173,10 +222,9 @@ impl<S: Store, D: Document> Device<S, D> {
         ready: &'a [Postponed],
     ) -> Result<(YrsDocument, Vec<&'a Postponed>), Error> {
         let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
-        let state = self.open_state(id)?;
-        let is_due = |Postponed { edit, ids, condition }: &&Postponed| {
+        let is_due = |Postponed { ids, condition, .. }: &&Postponed| {
             ids.last().is_none_or(|key| value_of(&board, MapKey { map: POSTPONED_MARKS, key }).is_none())
-                && !matches!(condition, Condition::IfLost(contest) if !state.has_lost(edit.map_key(), contest))
+                && !matches!(condition, Condition::Never(_))
         };
         let due = ready.iter().filter(is_due).collect();
         Ok((board, due))
@@ -246,25 +294,10 @@ impl KeyEdit {
     }
 
     pub fn apply(&self, transaction: &mut TransactionMut) {
-        self.apply_as(transaction, None);
-    }
-
-    /// The value of an [outranking client](Device::outranking_client) follows no other, and so also beats unread ones.
-    pub fn apply_as(&self, transaction: &mut TransactionMut, client: Option<Outranking>) {
         let map = transaction.get_or_insert_map(self.map.as_str());
-        match (&self.value, client) {
-            (None, _) => _ = map.remove(transaction, &self.key),
-            (Some(value), None) => _ = map.insert(transaction, self.key.as_str(), value.as_str()),
-            (Some(_), Some(Outranking { client, knows_key })) => {
-                // This shows the author of the last value that it was seen, so that it does not repeat its edit.
-                if knows_key {
-                    map.insert(transaction, self.key.as_str(), "");
-                }
-                let ((), update) = YrsDocument::new(client).edit(|alone| self.apply(alone));
-                let update =
-                    Update::decode_v1(&update.expect("it has set a key")).expect("yrs has encoded it");
-                transaction.apply_update(update).expect("it builds on nothing");
-            }
+        match &self.value {
+            None => _ = map.remove(transaction, &self.key),
+            Some(value) => _ = map.insert(transaction, self.key.as_str(), value.as_str()),
         }
     }
 }
@@ -273,8 +306,13 @@ impl Postponed {
     /// Whether it would erase a value that its device had not seen.
     fn is_overtaken(&self, state: &BoardState, board: &YrsDocument) -> bool {
         let (key, wanted) = (self.edit.map_key(), self.edit.value.as_deref().map(Out::from));
-        matches!(self.condition, Condition::IfUnchanged(seen)
-            if value_of(board, key).is_some_and(|held| Some(held) != wanted) && state.value_id(key) != seen)
+        let seen = match &self.condition {
+            Condition::Always | Condition::Never(_) => return false,
+            Condition::IfUnchanged(seen) => std::slice::from_ref(seen),
+            Condition::IfEither(seen) => seen,
+        };
+        value_of(board, key).is_some_and(|held| Some(held) != wanted)
+            && !seen.contains(&state.value_id(key, &[]))
     }
 
     /// One for each of its ids.

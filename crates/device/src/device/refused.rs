@@ -9,7 +9,7 @@ use tessellate_wire::{BoardId, StreamId, Topic};
 use super::Device;
 use crate::context::Standing;
 use crate::membership::Status;
-use crate::outbox::{RefusedEdit, Request};
+use crate::outbox::{RefusedEdit, Request, Stranded};
 use crate::rows::Table;
 use crate::{Connectivity, Document, EditId, Edits, Error, Store, board};
 
@@ -35,8 +35,8 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn refused_edits(&self, id: BoardId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
         let refused = RefusedEdit::all(&self.core.context.rows, id).into_iter();
         self.core.context.rows.check()?;
-        let refused = refused.filter(|refused| !refused.update.is_empty());
-        Ok(refused.map(|refused| (refused.edits.first, refused.update.into())).collect())
+        let updates = refused.map(|it| (it.edits.first, it.apart().unwrap_or(&it.update).to_vec()));
+        Ok(updates.filter(|(_, update)| !update.is_empty()).collect())
     }
 
     /// Whether members may have a refused edit, since its receipts were lost or a copy of the device sent it.
@@ -50,6 +50,21 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
         self.set_update_aside(id, update, false, None);
+    }
+
+    /// Keeps, as refused, all that a document of the app's cannot send, in place of what it last kept under this key.
+    /// Exports leave out a subdocument's update, since that is no part of the board.
+    pub fn keep_stranded(&mut self, id: BoardId, key: &str, update: Vec<u8>, is_subdocument: bool) {
+        self.forget_stranded(id, key);
+        let (update, apart) = if is_subdocument { (Vec::new(), Some(update.into())) } else { (update, None) };
+        let stranded = Some(Stranded { key: key.into(), apart });
+        self.set_aside(id, RefusedEdit { stranded, ..self.unnumbered(update) });
+    }
+
+    /// The document can send it after all, or has been deleted.
+    pub fn forget_stranded(&mut self, id: BoardId, key: &str) {
+        self.outbox.drop_stranded(&mut self.core.context.rows, id, key);
+        self.core.context.rows.ticket();
     }
 
     /// Follows the edits so far with a marker. A copy of the device that knows its name can
@@ -83,18 +98,19 @@ impl<S: Store, D: Document> Device<S, D> {
         may_be_saved: bool,
         request: Option<Request>,
     ) {
-        let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
-        let edits = Edits { first, count: 0 };
-        let refused = RefusedEdit {
-            edits,
-            update: update.into(),
-            release: None,
-            may_be_saved,
-            first_record: None,
-            request,
-        };
+        self.set_aside(id, RefusedEdit { may_be_saved, request, ..self.unnumbered(update) });
+    }
+
+    fn set_aside(&mut self, id: BoardId, refused: RefusedEdit) {
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
+    }
+
+    fn unnumbered(&self, update: Vec<u8>) -> RefusedEdit {
+        let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
+        let (edits, update) = (Edits { first, count: 0 }, update.into());
+        let (release, may_be_saved, first_record, request, stranded) = Default::default();
+        RefusedEdit { edits, update, release, may_be_saved, first_record, request, stranded }
     }
 
     /// Erases the board's refused edits and attachments, which are then no longer reported. Refused titles go with
@@ -142,7 +158,8 @@ impl<S: Store, D: Document> Device<S, D> {
             let refused = RefusedEdit::all(&self.core.context.rows, id);
             let updates: Vec<Bytes> = refused.iter().map(|refused| refused.update.clone()).collect();
             // Together, so that a value which is past a limit is left out if it has been deleted.
-            if state.has_all_but_deleted_content(&slices(&updates))
+            if refused.iter().all(|refused| refused.apart().is_none())
+                && state.has_all_but_deleted_content(&slices(&updates))
                 && refused.iter().filter_map(|refused| refused.release).all(|blob| board.has_released(blob))
                 && self.redo_restores(id, &updates)
             {
@@ -210,7 +227,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    fn former_copy(&self, id: BoardId) -> Option<Bytes> {
+    pub(super) fn former_copy(&self, id: BoardId) -> Option<Bytes> {
         self.core.context.rows.get_bytes(&Table::Former.of_board(id))
     }
 

@@ -15,7 +15,7 @@ use crate::context::{Errand, Standing};
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
 use crate::reading::mailbox::Mailbox;
-use crate::timers::USUAL_LATENESS;
+use crate::timers::{ASLEEP_AFTER, USUAL_LATENESS};
 use crate::{Connectivity, Document, Event, Output, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -27,8 +27,13 @@ impl<S: Store, D: Document> Device<S, D> {
         let now = Time((clock.now - (Time(0) + self.stalled)).as_micros() as u64).max(context.clock.now);
         context.clock = Clock { now, ..clock };
         context.carrier.real_now = clock.now;
-        if context.calendar.set_own_clock(clock) {
+        let last_date = context.calendar.best_guess();
+        let has_jumped = context.calendar.set_own_clock(clock);
+        if has_jumped {
             context.link.probe();
+        }
+        if has_jumped || late >= ASLEEP_AFTER {
+            self.doubt_boards_after_sleep(last_date);
         }
     }
 
@@ -52,7 +57,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let now = self.core.context.now();
         self.release_overdue(now);
-        self.date_copies();
+        self.review_held_copies();
         self.awaited_versions.clear();
         self.attended.clear();
         self.attended.shrink_to(8);
@@ -154,7 +159,11 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn report_connectivity(&mut self) {
         let connectivity = self.connectivity();
-        if connectivity != std::mem::replace(&mut self.reported, connectivity) {
+        let before = std::mem::replace(&mut self.reported, connectivity);
+        if connectivity != before {
+            if matches!(before, Connectivity::Online { .. }) {
+                self.lost_majority_at = Some(self.core.context.now());
+            }
             self.core.context.emit(Event::Connectivity(connectivity));
             if connectivity != Connectivity::Offline {
                 self.renewal.handle_online();

@@ -20,7 +20,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 || self.moving_boards().next().is_some()
                 || self.core.context.is_lifting()
                 || self.checks.is_counting()
-                || !self.undated_boards.is_empty()
+                || !self.holding_boards.is_empty()
                 || !self.unsaved_versions().is_empty()
                 || self.core.membership.is_making_checkpoint()
                 || self.core.membership.is_mailing())

@@ -47,7 +47,7 @@ pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
 use self::second_opinion::{Hold, Opinion};
 use self::set_aside::SetAside;
-pub(crate) use self::set_aside::{RefusedEdit, Request};
+pub(crate) use self::set_aside::{RefusedEdit, Request, Stranded};
 use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
 use self::uploads::{Share, Uploads};

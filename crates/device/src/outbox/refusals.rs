@@ -165,6 +165,7 @@ impl Outbox {
             first_record = first_record.or(cargo.numbers().map(|numbers| numbers.first.sequence));
             let Some((edits, update)) = cargo.edits() else { continue };
             let edit = RefusedEdit {
+                stranded: None,
                 edits,
                 // An attachment is reported by itself, and is noted again if it goes out.
                 update: if Catalogue::is_only_adding(update) { Bytes::new() } else { update.clone() },

@@ -31,6 +31,16 @@ pub(crate) struct RefusedEdit {
     pub first_record: Option<u64>,
     #[serde(deserialize_with = "or_default")]
     pub request: Option<Request>,
+    #[serde(deserialize_with = "or_default")]
+    pub stranded: Option<Stranded>,
+}
+
+/// All that one of the app's documents holds and cannot send. A later one with its key takes its place.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stranded {
+    pub key: String,
+    /// The update, if it is a subdocument's, which must not be merged with the board.
+    pub apart: Option<Bytes>,
 }
 
 /// The postponed edit that a refused one stands for. A copy of the device may have made it under another id.
@@ -63,8 +73,16 @@ impl RefusedEdit {
         self.first_record.map(|first| self.edits.starting_at(first)).or(small)
     }
 
+    pub fn apart(&self) -> Option<&Bytes> {
+        self.stranded.as_ref()?.apart.as_ref()
+    }
+
     fn outstanding(&self) -> usize {
-        if self.update.is_empty() && self.release.is_none() { 0 } else { self.edits.count.max(1) as usize }
+        if self.update.is_empty() && self.release.is_none() && self.stranded.is_none() {
+            0
+        } else {
+            self.edits.count.max(1) as usize
+        }
     }
 }
 
@@ -171,9 +189,19 @@ impl Outbox {
         aside.count(aside.next_row, edit);
     }
 
+    pub fn drop_stranded<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, key: &str) {
+        let Some(aside) = self.set_aside.get_mut(&board) else { return };
+        for (topic, row, edit) in rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)) {
+            if edit.stranded.as_ref().is_some_and(|stranded| stranded.key == key) {
+                rows.delete(Table::Refused.numbered(topic, row));
+                aside.edits -= edit.outstanding();
+            }
+        }
+    }
+
     pub fn drop_refused_edits<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
         for (topic, row, edit) in rows.scan(&Table::Refused.of_board(board)) {
-            let outcome = RefusedEdit { update: Bytes::new(), release: None, ..edit };
+            let outcome = RefusedEdit { update: Bytes::new(), release: None, stranded: None, ..edit };
             rows.put(Table::Refused.numbered(topic, row), &outcome);
         }
         self.set_aside

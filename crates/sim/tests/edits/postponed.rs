@@ -118,3 +118,17 @@ fn an_edit_that_release_0_7_has_postponed_replaces_any_value_and_so_does_its_suc
     assert_eq!(send(&mut world, bob, group), []);
     assert_eq!(world.board(ann, group)["key"], "second");
 }
+
+#[test]
+fn a_saved_edit_that_release_0_8_has_kept_for_a_contest_is_not_repeated() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let (own, rivals, winner) =
+        (Some(((5u64, 0u32), false)), vec![(9u64, 0u32, 1u32)], ((9u64, 0u32), false));
+    let contested = (key_edit(Some("made")), vec!["1"], Some((own, rivals, winner)));
+    let waiting = (KeyEdit { key: "other".into(), ..key_edit(Some("waiting")) }, vec!["2"], 2u8, None::<()>);
+    let rows: Vec<Postponed> = decode(&encode(&(2u8, contested, waiting))).unwrap();
+    rows.into_iter().for_each(|row| world.act(bob, |core| core.postpone(group.first_board(), row)));
+    assert_eq!(send(&mut world, bob, group), []);
+    assert_eq!(Vec::from_iter(world.board(ann, group).into_values()), ["waiting"]);
+}

@@ -8,7 +8,7 @@ use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut};
 use tessellate_sdk::{Board, BoardId, EditId, Error, Event, Group, GroupId, MembershipEvent};
 
-use super::keys::{edit, entries_after, key_edit};
+use super::keys::{edit, entries_after, key_edit, unsent_edits};
 use super::salvage::Wanted;
 use super::session::{Session, drain};
 use super::{board_list, transfer, versions};
@@ -190,8 +190,8 @@ async fn recover(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
 }
 
 fn shown(session: &Session, board: &Board) -> anyhow::Result<serde_json::Map<String, Value>> {
-    let postponed = session.client.postponed(board.id())?;
-    Ok(board.read(|document| entries_after(document, &postponed))??)
+    let edits = unsent_edits(&session.client, board, false)?;
+    Ok(board.read(|document| entries_after(document, &edits))??)
 }
 
 pub fn print_entries(entries: serde_json::Map<String, Value>, format: Format) -> anyhow::Result<()> {
@@ -215,6 +215,7 @@ async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<(
     let mut printed = None;
     loop {
         anyhow::ensure!(!board.status()?.is_purged, Error::Purged);
+        session.client.check_unmoved(board_id)?;
         let current = Value::Object(shown(session, &board)?);
         if printed.as_ref() != Some(&current) {
             // A reader that stops reading must hold up neither the device nor an interrupt.
@@ -234,9 +235,9 @@ async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<(
 
 fn export(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let board = session.client.open_board(board_id)?;
-    let (postponed, status) = (session.client.postponed(board_id)?, board.status()?);
+    let (edits, status) = (unsent_edits(&session.client, &board, true)?, board.status()?);
     anyhow::ensure!(!status.is_purged || status.has_work(), Error::Purged);
-    let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
+    let entries = board.read_with_refused(|document| entries_after(document, &edits))??;
     if entries.is_empty() && board.status()?.refused > 0 {
         output::note("note: refused edits may show only once `sync` has read the board");
     }

@@ -19,6 +19,7 @@ pub async fn rename(session: &Session, id: BoardId, title: &str) -> anyhow::Resu
     edit(session, id, |group, key| {
         let is_known = session.is_listed(id)? || session.client.board_status(id)?.is_purged;
         anyhow::ensure!(is_known, "this device knows of no such board");
+        session.client.check_unmoved(id)?;
         Ok(group.rename_board(key, title)?)
     })
     .await

@@ -2,12 +2,10 @@
 
 use serde_json::Value;
 use tessellate_sdk::yrs::{ReadTxn, Transact};
-use tessellate_sdk::{
-    Board, BoardId, Condition, EditId, Error, KeyEdit, KeyOutcome, Postponed, document_of, merge_updates,
-};
+use tessellate_sdk::{Board, BoardId, Client, Condition, KeyEdit, Postponed, document_of, merge_updates};
 
 use super::board::{MAP, confirm_saved, entries};
-use super::session::{NotConfirmed, Session, as_unconfirmed, outcome_of};
+use super::session::{NotConfirmed, Session, as_unconfirmed};
 
 pub fn key_edit(key: String, value: Option<String>) -> KeyEdit {
     KeyEdit { map: MAP.into(), key, value }
@@ -27,6 +25,7 @@ pub async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow
         Err(error) if error.is::<NotConfirmed>() => return postpone().and(Err(error)),
         Err(error) => return Err(error),
     };
+    session.client.check_unmoved(board_id)?;
     // A deletion names the value that it takes, so only a new one has to wait.
     if !is_read && edit.value.is_some() {
         // This fails for a device that may not write.
@@ -34,8 +33,17 @@ pub async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow
         postpone()?;
         session.confirm(session.read(&board)).await.map_err(as_unconfirmed)?;
     }
-    let mut is_synced = board.status()?.is_synced && (is_read || edit.value.is_some());
-    let (mut made, update) = make(&board, &edit)?;
+    let is_informed = edit.value.is_none() || session.read_relays_that_can_save(&board).await?;
+    // A deadline that passes during a download leaves that open too.
+    if session.confirm(board.is_undecided(edit.map_key())).await.unwrap_or(true) {
+        board.edit(|_| ())?;
+        postpone()?;
+        let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
+        return Err(NotConfirmed(cause.into()).into());
+    }
+    let is_synced = board.status()?.is_synced && is_read;
+    let make = || board.edit(|transaction| edit.apply(transaction));
+    let mut made = make()?;
     let superseded = board.supersede_postponed(edit.map_key())?;
     // Only a majority shows that there is nothing to delete.
     if made.is_none() && !is_synced && superseded.iter().filter_map(unmade).all(|old| old.value.is_none()) {
@@ -43,19 +51,36 @@ pub async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow
             Err(error) if error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
             synced => synced?,
         }
-        (made, is_synced) = (make(&board, &edit)?.0, true);
+        made = make()?;
     }
     confirm_saved(session, &board, made).await?;
-    if is_synced { Ok(()) } else { outrank_unread(session, &board, edit, &update).await }
+    if is_informed { Ok(()) } else { confirm_shown(session, &board, &edit).await }
 }
 
-/// The entries of the board's map as the postponed edits would leave them.
+/// The relays that have saved the edit came after it was made, and may have held another value.
+async fn confirm_shown(session: &Session, board: &Board, edit: &KeyEdit) -> anyhow::Result<()> {
+    session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
+    let shown = board.read(|document| entries(document, MAP))??;
+    anyhow::ensure!(
+        shown.get(&edit.key).and_then(Value::as_str) == edit.value.as_deref(),
+        "the edit is saved, but another edit of this key has won; run the command again to replace that"
+    );
+    Ok(())
+}
+
+/// The edits that an export of the board needs on top, oldest first.
+pub fn unsent_edits(client: &Client, board: &Board, with_refused: bool) -> anyhow::Result<Vec<KeyEdit>> {
+    let refused = if with_refused { board.refused_values(MAP)? } else { Vec::new() };
+    Ok(refused.into_iter().chain(client.postponed(board.id())?.iter().filter_map(unmade).cloned()).collect())
+}
+
+/// The entries of the board's map as these edits would leave them.
 pub fn entries_after(
     document: &impl ReadTxn,
-    postponed: &[Postponed],
+    edits: &[KeyEdit],
 ) -> serde_json::Result<serde_json::Map<String, Value>> {
     let mut entries = entries(document, MAP)?;
-    for edit in postponed.iter().filter_map(unmade) {
+    for edit in edits {
         match &edit.value {
             Some(value) => entries.insert(edit.key.clone(), value.as_str().into()),
             None => entries.remove(&edit.key),
@@ -65,51 +90,30 @@ pub fn entries_after(
 }
 
 /// The same for a whole board as one update.
-pub fn update_after(board: Vec<u8>, postponed: &[Postponed]) -> anyhow::Result<Vec<u8>> {
-    if postponed.is_empty() {
+pub fn update_after(board: Vec<u8>, edits: &[KeyEdit]) -> anyhow::Result<Vec<u8>> {
+    if edits.is_empty() {
         return Ok(board);
     }
     let document = document_of(board.clone())?;
     let mut transaction = document.transact_mut();
-    postponed.iter().filter_map(unmade).for_each(|edit| edit.apply(&mut transaction));
+    let mut shown = entries(&transaction, MAP)?;
+    for edit in edits {
+        // A value that shows already keeps its id, by which an import ends its refusal.
+        if shown
+            .remove(&edit.key)
+            .is_none_or(|value| value.as_str() != edit.value.as_deref() || edit.value.is_none())
+        {
+            edit.apply(&mut transaction);
+        }
+    }
     Ok(merge_updates([&board[..], &transaction.encode_update_v1()])?)
 }
 
-fn unmade(postponed: &Postponed) -> Option<&KeyEdit> {
-    (!matches!(postponed.condition, Condition::IfLost(_))).then_some(&postponed.edit)
-}
-
-/// Also returns its update.
-fn make(board: &Board, edit: &KeyEdit) -> Result<(Option<EditId>, Vec<u8>), Error> {
-    let (mut update, client) = (Vec::new(), board.outranking_client(edit.map_key())?);
-    let made = board.edit(|transaction| {
-        edit.apply_as(transaction, client);
-        update = transaction.encode_update_v1();
-    })?;
-    Ok((made, update))
+pub fn unmade(postponed: &Postponed) -> Option<&KeyEdit> {
+    (!matches!(postponed.condition, Condition::Never(_))).then_some(&postponed.edit)
 }
 
 fn postpone(session: &Session, board: &Board, edit: KeyEdit, condition: Condition) -> anyhow::Result<()> {
     let ids = vec![format!("{:016x}", rand::random::<u64>())];
     Ok(session.client.postpone(board.id(), Postponed { edit, ids, condition })?)
-}
-
-/// A saved edit need not have replaced a value that was unread, and the relays that have just saved it may hold one.
-async fn outrank_unread(
-    session: &Session,
-    board: &Board,
-    edit: KeyEdit,
-    update: &[u8],
-) -> anyhow::Result<()> {
-    session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
-    let mut outcome = session.confirm(outcome_of(board, &edit, update)).await.map_err(as_unconfirmed)?;
-    if outcome == KeyOutcome::Lost {
-        let (made, update) = make(board, &edit)?;
-        confirm_saved(session, board, made).await?;
-        outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
-    }
-    let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
-    postpone(session, board, edit, Condition::IfLost(contest))?;
-    let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
-    Err(NotConfirmed(cause.into()).into())
 }

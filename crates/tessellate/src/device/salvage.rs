@@ -59,8 +59,13 @@ impl Wanted {
         let stored = salvage.postponed(board_id)?;
         let unconverted =
             upgrade::unconverted_edits(home, None)?.into_iter().filter(|(id, _)| *id == board_id);
-        let postponed: Vec<_> =
-            stored.iter().flatten().cloned().chain(unconverted.map(|(_, edit)| edit)).collect();
+        let postponed: Vec<_> = stored
+            .iter()
+            .flatten()
+            .filter_map(keys::unmade)
+            .cloned()
+            .chain(unconverted.map(|(_, it)| it.edit))
+            .collect();
         ensure!(
             salvage.boards()?.contains(&board_id) || !postponed.is_empty(),
             "it has nothing of that board"

@@ -9,7 +9,7 @@ use tessellate_sdk::yrs::Update;
 use tessellate_sdk::{BoardId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
-use super::keys::update_after;
+use super::keys::{unsent_edits, update_after};
 use super::session::{Session, as_unconfirmed, is_outside, print_own_copy};
 use crate::output;
 
@@ -68,7 +68,7 @@ pub async fn export(
     }
     print_own_copy(synced, || {
         let update = if with_refused { board.export()? } else { board.export_without_refused()? };
-        output::bytes(&update_after(update, &session.client.postponed(board_id)?)?, file)
+        output::bytes(&update_after(update, &unsent_edits(&session.client, &board, with_refused)?)?, file)
     })
 }
 

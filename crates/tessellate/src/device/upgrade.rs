@@ -4,8 +4,9 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::Context;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use tessellate_sdk::{BoardId, Client, Condition, Contest, DeviceId, Postponed};
+use tessellate_sdk::{BoardId, Client, Condition, DeviceId, Postponed};
 use tessellate_wire::Hash;
 
 use super::keys::key_edit;
@@ -18,7 +19,8 @@ struct Entry {
     edit: Edit,
     #[serde(default)]
     ids: Vec<String>,
-    contest: Option<Contest>,
+    /// The edit has been made.
+    contest: Option<IgnoredAny>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,7 +33,7 @@ enum Edit {
 /// Call it before anything else edits, so that it can be repeated after a crash.
 pub async fn convert(home: &Path, client: &Client) -> anyhow::Result<()> {
     let edits = unconverted_edits(home, Some(client.device()))?;
-    if edits.is_empty() {
+    if !home.join(FILE).exists() {
         return Ok(());
     }
     edits.into_iter().try_for_each(|(id, edit)| client.postpone(id, edit))?;
@@ -47,16 +49,18 @@ pub fn unconverted_edits(home: &Path, device: Option<DeviceId>) -> anyhow::Resul
         read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
     };
     let entries: Vec<Entry> = entries.with_context(|| format!("cannot read {}", path.display()))?;
-    let converted = entries.into_iter().map(|Entry { group, edit, mut ids, contest }| {
-        // Release 0.4 gave no ids, and every copy of the home must come to the same one.
-        if ids.is_empty() {
-            ids.push(Hash::of("tessellate postponed edit", &(device, &edit)).to_string());
-        }
-        let edit = match edit {
-            Edit::Set { key, value } => key_edit(key, Some(value)),
-            Edit::Unset { key } => key_edit(key, None),
-        };
-        (group, Postponed { edit, ids, condition: contest.map_or(Condition::Always, Condition::IfLost) })
-    });
+    let converted = entries.into_iter().filter(|entry| entry.contest.is_none()).map(
+        |Entry { group, edit, mut ids, .. }| {
+            // Release 0.4 gave no ids, and every copy of the home must come to the same one.
+            if ids.is_empty() {
+                ids.push(Hash::of("tessellate postponed edit", &(device, &edit)).to_string());
+            }
+            let edit = match edit {
+                Edit::Set { key, value } => key_edit(key, Some(value)),
+                Edit::Unset { key } => key_edit(key, None),
+            };
+            (group, Postponed { edit, ids, condition: Condition::Always })
+        },
+    );
     Ok(converted.collect())
 }

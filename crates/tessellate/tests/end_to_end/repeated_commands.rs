@@ -144,7 +144,10 @@ fn the_postponed_edits_of_release_0_5_are_made_once_even_if_their_conversion_is_
         assert!(!bob.path.join("postponed.json").exists());
     }
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group), json!({ "set": "his", "made": "hers", "lost": "his", "stands": "hers" }));
+    assert_eq!(
+        alice.board(&group),
+        json!({ "set": "his", "made": "hers", "lost": "rival", "stands": "hers" })
+    );
 }
 
 #[test]

@@ -108,6 +108,29 @@ async fn an_undo_by_the_library_is_an_edit_like_any_other() {
     assert_eq!(contents(&his).into_keys().collect::<Vec<_>>(), ["tea"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_board_that_has_typed_billions_of_letters_while_open_goes_on_saving() {
+    use tessellate_sdk::yrs::encoding::write::Write;
+    use tessellate_sdk::yrs::updates::decoder::Decode;
+    let relays = Relays::start();
+    let [(_ann, hers), (_bob, his)] = team([relays.options(0), relays.options(1)]).await;
+    for report in ["1", "2", "3", "4"] {
+        let aged = hers.edit(|edit| {
+            // One client with one collected block, and no deletions.
+            let (client, mut update) = (edit.doc().client_id(), vec![1, 1]);
+            let clock = edit.state_vector().get(&client).into();
+            [client.get(), clock, 0, 1_000_000_000, 0]
+                .into_iter()
+                .for_each(|number| update.write_var(number));
+            edit.apply_update(tessellate_sdk::yrs::Update::decode_v1(&update).unwrap()).unwrap();
+        });
+        assert!(aged.unwrap().is_some());
+        soon(hers.saved(set(&hers, "report", report))).await.unwrap();
+    }
+    soon(his.sync()).await.unwrap();
+    assert_eq!(contents(&his)["report"], "4");
+}
+
 #[test]
 fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
     let mut relays = Relays::start();
@@ -154,7 +177,7 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
 }
 
 /// Of two values that are set without knowledge of each other, the one with the higher client id stays.
-fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str, entries: &[(&str, &str)]) {
+pub fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str, entries: &[(&str, &str)]) {
     let winner = Doc::with_client_id(u32::MAX.into());
     let map = winner.get_or_insert_map("board");
     entries.iter().for_each(|(key, value)| _ = map.insert(&mut winner.transact_mut(), *key, *value));
@@ -208,7 +231,9 @@ fn a_large_edit_contests_only_its_own_keys_and_a_contested_edit_spares_later_val
     relays.restart(2..5);
     assert_eq!(alice.board(&group)["price"], "100");
     ["price", "b"].iter().for_each(|key| alice.set(&group, key, "later"));
-    carol.ok(&["sync"]);
+    // If her value of `b` is still waiting, it is kept as refused.
+    let outcome = carol.run(&["sync"]);
+    assert!(outcome.code == Some(0) || outcome.stderr.contains("`set` of `b` was not made"), "{outcome:?}");
     assert_eq!(alice.board(&group), json!({ "a": "new", "b": "later", "picture": large, "price": "later" }));
 }
 

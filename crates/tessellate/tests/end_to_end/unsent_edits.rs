@@ -2,9 +2,11 @@
 
 use serde_json::json;
 use tessellate_sdk::document_of;
-use tessellate_sdk::yrs::{Map, ReadTxn, Transact};
+use tessellate_sdk::yrs::updates::decoder::Decode;
+use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, Update};
 
 use crate::harness::{Home, Relays, eventually};
+use crate::unsaved_work::set_so_as_to_win;
 
 fn set_offline(home: &Home, group: &str, key: &str, value: &str) {
     home.run(&["board", "set", group, key, value, "--timeout", "0.2"]).expect(3);
@@ -62,27 +64,26 @@ fn an_offline_edit_erases_no_value_that_its_device_had_not_seen_and_is_kept_inst
 }
 
 #[test]
-fn an_offline_edit_waits_while_only_two_relays_that_lack_a_saved_value_are_in_reach() {
+fn two_relays_save_an_offline_edit_unless_one_of_them_has_a_value_that_its_device_had_not_seen() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
     bob.board(&group);
     relays.kill(0..5);
-    set_offline(&bob, &group, "key", "his");
+    ["free", "taken"].iter().for_each(|key| set_offline(&bob, &group, key, "his"));
     relays.restart(2..5);
-    alice.set(&group, "key", "hers");
-    relays.kill(2..5);
-    relays.restart(0..2);
-    bob.set(&group, "other", "his");
-    relays.restart(2..5);
-    bob.refused(&["sync"], "was not made");
-    assert_eq!(alice.board(&group), json!({ "key": "hers", "other": "his" }));
+    alice.set(&group, "taken", "hers");
+    relays.kill(3..5);
+    relays.restart(0..1);
+    let outcome = bob.run(&["board", "set", &group, "other", "his"]);
+    assert!(outcome.code == Some(0) && outcome.stderr.contains("`taken` was not made"), "{outcome:?}");
+    let saved = r#"{"free":"his","other":"his","taken":"hers"}"#;
+    eventually(|| alice.unconfirmed(&["board", "show", &group, "--json"]) == saved);
 }
 
-/// A known issue: beside two relays a `set` has to be saved at once, so it cannot wait to be compared.
+/// Hers has the highest ordinary client, and only a dated one would outrank that.
 #[test]
-#[should_panic(expected = "the later value is gone")]
-fn a_set_and_unset_beside_two_relays_leave_a_value_that_the_others_save_later() {
+fn a_set_and_unset_beside_two_relays_outrank_no_value_that_the_others_save_later() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
@@ -93,10 +94,37 @@ fn a_set_and_unset_beside_two_relays_leave_a_value_that_the_others_save_later() 
     bob.ok(&["board", "unset", &group, "key"]);
     relays.kill(0..2);
     relays.restart(2..5);
-    alice.set(&group, "key", "hers");
+    set_so_as_to_win(&relays, &alice, &group, &[("key", "hers")]);
     relays.restart(0..2);
     bob.ok(&["sync"]);
     assert_eq!(bob.board(&group), json!({ "key": "hers" }), "the later value is gone");
+}
+
+#[test]
+fn both_exports_show_a_refused_value_whatever_is_set_later() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (group, file) = (alice.group_with(&[&bob]), relays.path("export").display().to_string());
+    bob.board(&group);
+    alice.set(&group, "key", "hers");
+    relays.kill(0..5);
+    set_offline(&bob, &group, "key", "his");
+    relays.restart(0..5);
+    bob.refused(&["sync"], "was not made");
+    alice.ok(&["board", "export", &group, "--yjs", "--output", &file]);
+    // The highest client beats every other value that follows hers.
+    let later = Doc::with_client_id(u32::MAX.into());
+    later.transact_mut().apply_update(Update::decode_v1(&std::fs::read(&file).unwrap()).unwrap()).unwrap();
+    later.get_or_insert_map("board").insert(&mut later.transact_mut(), "key", "later");
+    std::fs::write(&file, later.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
+    alice.ok(&["board", "import", &group, &file]);
+
+    assert_eq!(bob.board(&group), json!({ "key": "later" }));
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"key":"his"}"#);
+    bob.ok(&["board", "export", &group, "--yjs", "--with-refused", "--output", &file]);
+    bob.ok(&["board", "import", &group, &file]);
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "key": "his" }));
 }
 
 #[test]
@@ -254,4 +282,40 @@ fn a_former_members_export_has_refused_edits_only_on_request_and_clearing_leaves
     alice.ok(&["group", "add", &group, &bob.user]);
     bob.ok(&["sync"]);
     assert_eq!(alice.board(&group), json!({ "price": "saved" }));
+}
+
+#[test]
+fn a_command_that_would_edit_or_watch_the_old_copy_of_a_detached_board_names_the_new_one() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let board = alice.ok(&["board", "create", &alice.group_with(&[&bob])]);
+    bob.set(&board, "key", "old");
+    let own = alice.ok(&["board", "detach", &board, "--inherit", "editor"]);
+    alice.set(&own, "key", "new");
+    bob.ok(&["sync"]);
+    for command in [
+        &["set", &board, "key", "his"][..],
+        &["unset", &board, "key"],
+        &["rename", &board, "Title"],
+        &["watch", &board],
+    ] {
+        bob.refused(&[&["board"], command].concat(), &own);
+    }
+    assert_eq!(bob.board(&own), json!({ "key": "new" }));
+}
+
+#[test]
+fn an_offline_edit_of_a_board_that_is_then_detached_is_compared_with_the_new_one() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let board = alice.ok(&["board", "create", &alice.group_with(&[&bob])]);
+    KEYS.iter().for_each(|key| bob.set(&board, key, "old"));
+    relays.kill(0..5);
+    KEYS.iter().for_each(|key| set_offline(&bob, &board, key, "his"));
+    relays.restart(0..5);
+    let own = alice.ok(&["board", "detach", &board, "--inherit", "editor"]);
+    alice.set(&own, "0", "hers");
+    bob.refused(&["sync"], "`set` of `0` was not made");
+    assert_eq!(alice.board(&own), json!({ "0": "hers", "1": "his" }));
+    assert_eq!(bob.ok(&["board", "export", &own]), r#"{"0":"his","1":"his"}"#);
 }

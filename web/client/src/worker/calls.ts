@@ -2,7 +2,7 @@
 
 import { bytesOf, readWhole } from '../bytes.js';
 import { TessellateError, failureOf } from '../errors.js';
-import type { Contents, News, Outermost } from '../protocol.js';
+import type { Contents, News, Outermost, StrandedContents } from '../protocol.js';
 import type {
   BoardId,
   Device,
@@ -209,6 +209,8 @@ export function makeCalls(
 
     storeDocument: (board: BoardId, contents: Contents, outermost: Outermost) =>
       openBoard(board).storeDocument(contents, outermost),
+    keepStranded: (board: BoardId, key: string, contents: StrandedContents | undefined) =>
+      openBoard(board).keepStranded(key, contents),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
     discardRefused: (board: BoardId) => discardRefused([board], once),

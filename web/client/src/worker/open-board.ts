@@ -4,7 +4,7 @@ import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 
 import { type Failure, TessellateError, failureOf } from '../errors.js';
-import type { Contents, FromView, Outermost, ToView, ViewState } from '../protocol.js';
+import type { Contents, FromView, Outermost, StrandedContents, ToView, ViewState } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
@@ -226,6 +226,18 @@ export class OpenBoard {
     this.placeUnder(outermost);
     this.load();
     if (this.submit(contents.update, contents) === 'unsupported') this.keepRefused(contents.update);
+    await this.store(undefined);
+  }
+
+  /** Keeps as refused what a document cannot send, in place of what it has kept before. */
+  async keepStranded(key: string, contents: StrandedContents | undefined): Promise<void> {
+    this.load();
+    const update = contents?.isSubdocument ? contents.update : contents && this.newsOrAll(contents.update);
+    this.driver.act((core) =>
+      update
+        ? core.keepStranded(this.id, key, update, !!contents?.isSubdocument)
+        : core.forgetStranded(this.id, key),
+    );
     await this.store(undefined);
   }
 
@@ -576,6 +588,15 @@ export class OpenBoard {
       rethrowTrap(error);
       if (!isKept) this.keepRefused(update);
       return { pastLimit: failureOf(error) };
+    }
+  }
+
+  private newsOrAll(update: Uint8Array): Uint8Array | undefined {
+    try {
+      return this.driver.core.newsIn(this.id, update);
+    } catch (error) {
+      rethrowTrap(error);
+      return update;
     }
   }
 

@@ -84,7 +84,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     self.end_version(id, blob);
                 }
                 None if topic.is_version() && self.outbox.is_refused(id, blob) => {}
-                None if is_released && !catalogue.keeps(&blob) && !self.has_undated_copy(id) => {
+                None if is_released && !catalogue.keeps(&blob) && !self.has_held_copy(id) => {
                     blob::delete(&mut self.core.context.rows, topic);
                     self.core.context.agenda.touch(topic);
                 }

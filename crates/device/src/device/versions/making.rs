@@ -134,11 +134,11 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Those of the board that have yet to get the edit which lists them.
     pub(in crate::device) fn count_unlisted_versions(&self, id: BoardId) -> usize {
-        self.outbox.unsaved_versions(id) + usize::from(self.has_undated_copy(id))
+        self.outbox.unsaved_versions(id) + usize::from(self.has_held_copy(id))
     }
 
-    pub(in crate::device) fn has_undated_copy(&self, id: BoardId) -> bool {
-        self.boards.get(&id).is_some_and(|board| board.undated_copy.is_some())
+    pub(in crate::device) fn has_held_copy(&self, id: BoardId) -> bool {
+        self.boards.get(&id).is_some_and(|board| board.versioning.held.is_some())
     }
 
     /// Call it whenever a version's topic has been attended to.
@@ -186,17 +186,27 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// `None` unless the board has been synced, and followed since.
     pub(super) fn copy_board(&mut self, id: BoardId) -> Option<BoardCopy> {
-        let synced_in =
-            self.shown_board(id).and_then(Board::last_synced_in).min(self.core.epoch(id.group))?;
-        let epoch = synced_in.max(self.own_joining(id));
+        let epoch = self.epoch_of_copy(id)?;
         self.shown_board(id)?.copy(epoch, self.core.context.calendar.best_guess())
     }
 
-    pub(super) fn make_version(
+    /// The last whose newcomers may see the board as it is.
+    pub(super) fn epoch_of_copy(&mut self, id: BoardId) -> Option<u64> {
+        let synced_in =
+            self.shown_board(id).and_then(Board::last_synced_in).min(self.core.epoch(id.group))?;
+        Some(synced_in.max(self.own_joining(id)))
+    }
+
+    fn make_version(&mut self, id: BoardId, copy: BoardCopy, name: Option<&str>) -> Result<VersionId, Error> {
+        self.make_dated_version(id, copy, name, self.core.context.calendar.best_guess())
+    }
+
+    pub(super) fn make_dated_version(
         &mut self,
         id: BoardId,
         BoardCopy { content, epoch, holding }: BoardCopy,
         name: Option<&str>,
+        unix_s: u64,
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
         let content =
@@ -208,7 +218,7 @@ impl<S: Store, D: Document> Device<S, D> {
             is_uploaded: false,
             id: version,
             tick: holding.tick,
-            unix_s: self.core.context.calendar.best_guess(),
+            unix_s,
             bytes: content.len() as u64,
             name: name.map(|name| (name.into(), self.user())),
         };

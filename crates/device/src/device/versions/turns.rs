@@ -10,9 +10,8 @@ use rand::RngExt;
 use tessellate_wire::{BoardId, Hash, Time, Topic};
 
 use super::Device;
-use crate::board::Board;
 use crate::document::Catalogue;
-use crate::timers::{BID_CONFIRMED_WITHIN, BID_LASTS, TURN_REVIEWED_EVERY};
+use crate::timers::{BID_CONFIRMED_WITHIN, BID_LASTS, MAJORITY_RETURNS_WITHIN, TURN_REVIEWED_EVERY};
 use crate::{Connectivity, Document, EditId, EditState, Error, Store};
 
 /// The restores that want or have a board's turn, by the numbers that their callers gave them.
@@ -112,11 +111,10 @@ impl<S: Store, D: Document> Device<S, D> {
             turn.bid.iter_mut().for_each(|bid| bid.is_syncing = false);
             return false;
         }
-        // Nothing can put it in order with a restore elsewhere.
-        if !matches!(self.connectivity(), Connectivity::Online { .. })
-            || turn.bid.is_none() && self.boards.get(&id).and_then(Board::last_synced_in).is_none()
-        {
-            return true;
+        // Nothing can put it in order with a restore elsewhere, unless the device is only changing relay.
+        if !matches!(self.connectivity(), Connectivity::Online { .. }) {
+            let was_synced = self.boards.get(&id).is_some_and(|board| board.versioning.was_synced);
+            return !was_synced || self.lost_majority_at.is_none_or(|at| at + MAJORITY_RETURNS_WITHIN <= now);
         }
         let bid = turn.bid.get_or_insert_with(|| {
             let random: u32 = self.core.context.rng.random();

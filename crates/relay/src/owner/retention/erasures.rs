@@ -51,10 +51,14 @@ impl<S: Store> Shared<S> {
 
     /// What was dropped until then may go. One wrong clock must not hasten that.
     pub(super) fn erasable_until_s(&self) -> Option<u64> {
-        match self.cx.limits.keep_trimmed_s {
-            0 => Some(u64::MAX),
-            keep_s => Some(self.cx.calendar.agreed_unix_s()?.saturating_sub(keep_s)),
+        if self.cx.limits.keep_trimmed_s == 0 {
+            return Some(u64::MAX);
         }
+        let unix_s = self.cx.calendar.agreed_unix_s()?;
+        let until_s = unix_s.saturating_sub(self.cx.limits.keep_trimmed_s);
+        // A restore has lost the objections that came after the backups, so the time for them begins again.
+        let is_held = self.epochs.last_unsure_s(unix_s).is_some_and(|at| (until_s..=unix_s).contains(&at));
+        Some(if is_held { 0 } else { until_s })
     }
 
     pub(in crate::owner) fn tend_erasures(&mut self, fetching: &mut Fetching) {

@@ -170,3 +170,20 @@ fn a_disk_that_runs_short_still_keeps_a_quiet_groups_trim_for_its_day() {
     pass_hours(&mut world, 23);
     assert_eq!(relays_with(&mut world, group, attachment), 5);
 }
+
+#[test]
+fn the_day_for_objections_begins_again_when_all_relays_are_restored() {
+    let mut world = world(1, |_| {});
+    let ([ann, _], group) = team(&mut world);
+    snapshot(&mut world, ann, group);
+    let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    pass_hours(&mut world, 72);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(60));
+    pass_hours(&mut world, 23);
+    assert_eq!(erased(&mut world, group), [0; 5]);
+    pass_hours(&mut world, 2);
+    assert!(erased(&mut world, group).iter().all(|records| *records > 0));
+}

@@ -12,6 +12,7 @@ mod restoring;
 mod seeded;
 mod turns;
 mod upgraded;
+mod waking;
 
 use std::collections::BTreeMap;
 

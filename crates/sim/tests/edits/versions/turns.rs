@@ -101,3 +101,22 @@ fn a_device_waits_neither_for_its_bid_from_before_a_restart_nor_for_relays_that_
         assert!(gets_turn_within(&mut world, ann, group, 2), "beside {relays_left} relays");
     }
 }
+
+#[test]
+fn restores_keep_their_turns_while_their_devices_change_relay() {
+    for delay in [0, 30, 100] {
+        let mut world = World::new(1);
+        let (all, group) = team::<3>(&mut world);
+        save(&mut world, all[0], group).unwrap();
+        all.iter().for_each(|device| sync(&mut world, *device, group));
+        // Each is offline for a moment.
+        all.iter().for_each(|device| ask(&mut world, *device, group));
+        world.run_for(ms(delay));
+        (0..5).for_each(|seat| world.kill(relay(seat)));
+        world.run_for(ms(300));
+        (0..5).for_each(|seat| world.start(relay(seat)));
+        world.run_for(Duration::from_secs(8));
+        let granted = all.iter().filter(|device| may_restore(&world, **device, group)).count();
+        assert_eq!(granted, 1, "after {delay} ms");
+    }
+}

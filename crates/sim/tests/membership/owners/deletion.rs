@@ -196,3 +196,23 @@ fn a_relay_and_a_member_that_miss_the_undeletion_for_weeks_lose_nothing() {
     world.await_key(ann, group, "before");
     world.settle();
 }
+
+#[test]
+fn relays_that_are_restored_after_the_thirty_days_erase_no_group_that_was_brought_back() {
+    for comes_back in [true, false] {
+        let (mut world, [ann, _, company], group) = deleted();
+        pass_days(&mut world, 27);
+        let restore = crate::restored_relays::back_up(&mut world);
+        world.commit(company, group, Change::Undelete);
+        pass_days(&mut world, 5);
+        restore(&mut world);
+        world.run_for(seconds(90));
+        assert_eq!(relays_with_the_board(&mut world, group), 5);
+        if comes_back {
+            [company, ann].into_iter().for_each(|device| world.start(device));
+            world.await_key(company, group, "before");
+        }
+        pass_days(&mut world, 91);
+        assert_eq!(relays_with_the_board(&mut world, group), if comes_back { 5 } else { 0 });
+    }
+}

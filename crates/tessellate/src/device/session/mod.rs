@@ -12,8 +12,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::future::join_all;
 use tessellate_sdk::{
-    Asked, Board, BoardId, ChangeInfo, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit,
-    KeyOutcome, Pending, Status,
+    Asked, Board, BoardId, ChangeInfo, Client, Code, Connectivity, Error, Group, GroupId, Pending, Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -89,9 +88,11 @@ impl Session {
         }
         let is_read = self.wait_until(self.halfway(), self.read(&board)).await?.is_some();
         // Without a majority the read ends just then too, and the timeout may come first.
-        let is_read = is_read || board.status()?.is_caught_up;
+        let is_read = is_read || board.status()?.has_all_in_reach;
         if board.status()?.is_synced {
             self.wait_until(self.halfway(), self.send_postponed(|other| other.group == id.group)).await?;
+        } else if is_read {
+            self.wait_until(self.halfway(), self.send_to_minority(&board)).await?;
         }
         Ok(Some((board, is_read)))
     }
@@ -256,12 +257,12 @@ impl Session {
         anyhow!("cannot tell yet whether this device is in the group, so nothing was changed: {reason}")
     }
 
-    /// Without a majority that can bear witness no sync ends, and the device's own relay has all that can be had.
+    /// Without a majority that can bear witness no sync ends, and the relays in reach have all that can be had.
     /// Relays that are full or being refilled are in reach all the same, so only time shows that.
     async fn read_without_majority(&self, board: &Board) -> Result<(), Error> {
         let halfway = self.halfway();
         let is_cut_off = || self.client.connectivity().map(|it| matches!(it, Connectivity::CutOff { .. }));
-        while !((is_cut_off()? || Instant::now() >= halfway) && board.status()?.is_caught_up) {
+        while !((is_cut_off()? || Instant::now() >= halfway) && board.status()?.has_all_in_reach) {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -331,16 +332,6 @@ fn count_waiting(client: &Client) -> Result<usize, Error> {
         count += client.group(info.group).count_unsaved()?;
     }
     Ok(count)
-}
-
-/// [`Board::outcome_of`], once it can tell.
-pub async fn outcome_of(board: &Board, edit: &KeyEdit, update: &[u8]) -> Result<KeyOutcome, Error> {
-    loop {
-        match board.outcome_of(edit.map_key(), update)? {
-            Some(outcome) => return Ok(outcome),
-            None => sleep(POLL_INTERVAL).await,
-        }
-    }
 }
 
 async fn sync_and_flush(group: &Group) -> Result<(), Error> {
