@@ -47,4 +47,4 @@ A board whose logs a relay has forked was not audited, since its readers may rig
 
 ## What stays
 
-A closed board is audited when it is next opened. A signer that keeps its board open for the whole day makes no audit, which `so_does_one_that_keeps_the_board_open` shows.
+A closed board is audited when it is next opened. A signer that keeps its board open [audits after six hours](bugs/signer-never-audits.md).

@@ -62,7 +62,7 @@ So build expiry first, whose worst result is today's. Add the last answer only i
 ## What it cannot cover
 
 - Rust and the package restore offline today. Such a restore has no turn, and can double. Refusing it would break programs, so that needs a decision.
-- With only three relays in reach, a sync can miss a claim. Waiting for a third signature on the claim closes that, since three and three overlap. A lying relay can still hide one, and cause a double but no loss.
+- With only three relays in reach, a sync can miss a claim. A device now [waits for a third signature](bugs/failover-ends-a-restores-turn.md#a-bid-that-two-relays-had) on the claim, since three and three overlap. A lying relay can hide one only from a sync that three answer, and cause a double but no loss.
 - Release 0.7 makes no claims.
 - A holder whose edit is not saved within 30 s, as on a narrow line or in a full group, loses its turn.
 

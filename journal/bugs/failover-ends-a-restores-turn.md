@@ -10,6 +10,12 @@
 
 **Test.** `restores_keep_their_turns_while_their_devices_change_relay`.
 
+## A bid that two relays had
+
+A bid counted once it was saved. A sync that four relays answer can then have only one of its two signers among them, who may lie, and one that three answer can have neither.
+The sync now begins once a third relay has signed, which costs that relay's round trip. `a_turn_waits_for_a_third_relay_to_sign_for_the_bid` shows it.
+A liar that also keeps a sync to three relays can still hide a bid. Nothing tells that from two relays being down.
+
 ## A restore that is made offline still doubles text
 
 It must show at once, so it inserts copies under ids of its own, and the other restore cannot know them. [Shared ids and dropping one copy](../restoring-in-turn.md#options) were both built, and both lost work.

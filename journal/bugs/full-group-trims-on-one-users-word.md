@@ -16,7 +16,7 @@
 
 **Cost.** Such a group saves no more edits once it is full, until an admin acts. They wait on their devices. Release 0.6 went on, since it showed Cy the records.
 
-**Test.** `a_full_group_is_trimmed_on_a_newcomers_word_only_once_the_earlier_writer_is_a_viewer`. `newcomers_trim_a_full_group_while_an_earlier_writer_stays_away` asked for the exception, and is now expected to fail.
+**Test.** `a_full_group_is_trimmed_on_a_newcomers_word_only_once_the_earlier_writer_is_a_viewer`. `newcomers_trim_a_full_group_while_an_earlier_writer_stays_away` asked for the exception. It passes again since relays [wait for nobody who has been away for over a week](../trimming-without-absent-colleagues.md).
 
 ## A later attempt
 

@@ -32,4 +32,6 @@ The gap lasts until the amended file reaches a node, which can be hours. `amend`
 
 **Cost.** Between the third endorsement and the rotation's arrival, `apply` and the other commands sign no map. While a new key waits, each map costs a call to every node of all five relays.
 
-**What is left.** `--unchecked` asks nobody, and relays note nothing before `safeguards` is on. A map that is signed at two endorsements is also void if the third, and `amend`, come before it has reached a node. `nor_is_one_void_that_is_signed_unchecked` is expected to fail.
+**Under `--unchecked` too.** We had taken that flag to promise that no node is asked. It promises only that none has to answer, and this check refuses only on three operators' signatures. So it now runs with the flag as well. The two older tests sign their map with a file of keys from before `keygen`.
+
+**What is left.** A command whose file of keys lacks the new key does not know what to ask about. A map that is signed at two endorsements is also void if the third, and `amend`, come before it has reached a node. `nor_is_one_void_that_is_signed_with_an_old_file_of_keys` is expected to fail.

@@ -24,7 +24,7 @@ use crate::pace::Pace;
 use crate::report::Effort;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, LONGEST_HANDLING, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
-use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
+use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, COMPACTION_BYTES, UNFLUSHED_BYTES};
 use crate::{Home, Report, files, newest};
 
 /// Every other token is a session's number.
@@ -198,7 +198,9 @@ impl Driver {
         let is_overflowing = is_backlogged && self.core.store_mut().is_overflowing();
         self.core.set_disk_behind(is_backlogged);
         self.core.set_disk_overflowing(is_overflowing);
-        UNFLUSHED_BYTES.store(self.core.store_mut().unflushed_bytes() as u64, Ordering::Relaxed);
+        let store = self.core.store_mut();
+        UNFLUSHED_BYTES.store(store.unflushed_bytes() as u64, Ordering::Relaxed);
+        COMPACTION_BYTES.store(store.compaction_bytes(), Ordering::Relaxed);
         self.parts.entrance.set_rate(self.core.connections_per_s());
         let devices_since = self.parts.devices.unread_since();
         self.parts.devices.begin_reading(now);

@@ -26,6 +26,8 @@ pub static CLOCK_AHEAD_S: AtomicI64 = AtomicI64::new(0);
 
 /// What the store has taken, and will write a second time when it flushes. That space is as good as used.
 pub static UNFLUSHED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// What a step of compaction may write before it frees anything. It may have half of the reserve for that.
+pub static COMPACTION_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Of the certificate that browsers are being served, in seconds since 1970.
 pub static CERTIFICATE_EXPIRY: Mutex<Option<i64>> = Mutex::new(None);
@@ -146,20 +148,21 @@ impl Watcher {
         let stats = rustix::fs::statvfs(&self.data).ok()?;
         let free_bytes = stats.f_bavail.saturating_mul(stats.f_frsize) >> 20 << 20;
         let was_full = self.space.is_some_and(|space| space.is_nearly_full);
-        let unflushed = UNFLUSHED_BYTES.load(Ordering::Relaxed);
+        let compaction = COMPACTION_BYTES.load(Ordering::Relaxed).saturating_sub(self.reserve_bytes / 2);
+        let promised = UNFLUSHED_BYTES.load(Ordering::Relaxed) + compaction;
         let is_nearly_full =
-            self.is_told_full || is_below_reserve(free_bytes, unflushed, self.reserve_bytes, was_full);
+            self.is_told_full || is_below_reserve(free_bytes, promised, self.reserve_bytes, was_full);
         let headroom_bytes =
-            free_bytes.saturating_sub(unflushed).saturating_sub(self.reserve_bytes) >> 20 << 20;
+            free_bytes.saturating_sub(promised).saturating_sub(self.reserve_bytes) >> 20 << 20;
         let total_bytes = stats.f_blocks.saturating_mul(stats.f_frsize);
         let spare_bytes = headroom_bytes.saturating_sub(self.wanted_free_bytes - self.reserve_bytes);
         Some(DiskSpace { free_bytes, headroom_bytes, spare_bytes, total_bytes, is_nearly_full })
     }
 }
 
-fn is_below_reserve(free: u64, unflushed: u64, reserve: u64, was_below: bool) -> bool {
+fn is_below_reserve(free: u64, promised: u64, reserve: u64, was_below: bool) -> bool {
     // The margin keeps a disk at the threshold from flapping.
-    free.saturating_sub(unflushed) < reserve.saturating_add(if was_below { reserve / 8 } else { 0 })
+    free.saturating_sub(promised) < reserve.saturating_add(if was_below { reserve / 8 } else { 0 })
 }
 
 fn is_near_reserve(space: DiskSpace, reserve: u64) -> bool {

@@ -32,6 +32,21 @@ fn an_index_that_needs_many_steps_for_each_flush_settles() {
     );
 }
 
+#[test]
+fn compaction_waits_for_room_while_flushes_go_on_and_says_how_much_it_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let no_room = Options { spare_bytes: u64::MAX, ..options() };
+    let mut store = DiskStore::open(dir.path(), no_room, drop).unwrap().store;
+    for flush in 0..30 {
+        rows(flush, ROWS_PER_FLUSH).for_each(|(key, value)| store.put(&key, value.into()));
+        wait_until(&mut store, |store| store.unflushed_bytes() == 0);
+    }
+    assert!(store.index_runs() >= 30, "it has merged runs");
+    assert!(store.compaction_bytes() > 30 * u64::from(ROWS_PER_FLUSH) * 100);
+    drop(store);
+    wait_until(&mut open(dir.path()), |store| store.index_runs() <= SETTLED_RUNS);
+}
+
 /// Release 0.7 left such stores, and waited for ever at their next flush.
 #[test]
 fn a_store_whose_index_can_take_no_more_runs_flushes_again() {

@@ -4,7 +4,8 @@
 //! and compares that with its own. The fold must have all that the own board had before it, and nothing that the own
 //! board lacks after it. Each snapshot builds on the last, so one audit covers all so far.
 //!
-//! A signer waits until it opens the board again. Whatever spoilt its fold would spoil its answer to the objection too.
+//! A signer waits for some hours, or until it opens the board again. Whatever spoilt its fold may spoil its answer to
+//! the objection too, so readers should come first. But even then the objection keeps the records for another day.
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use super::rounds::Footing;
 use super::snapshot::{Snapshot, Stance};
 use super::timers::{
     AUDIT_AGAIN_AFTER, AUDIT_BYTES_PER_S, AUDITS_SPREAD, FOLD_STALLS_AFTER, LONGEST_AUDIT_PAUSE,
+    SIGNER_AUDITS_AFTER,
 };
 use crate::context::{Context, Core, Standing};
 use crate::document::{self, Catalogue};
@@ -139,7 +141,7 @@ impl Auditing {
         feed: &Feed,
         witnesses: &mut Witnesses,
     ) -> bool {
-        let Some((due_s, bytes)) = self.schedule.owed.filter(|_| !self.is_put_off) else {
+        let Some((due_s, bytes)) = self.schedule.owed else {
             return (self.cancel(), false).1;
         };
         if self.before.is_none() {
@@ -147,8 +149,9 @@ impl Auditing {
                 (&self.schedule, core.context.calendar.best_guess());
             // The clock was wrong then.
             let is_misdated = *ended_s > date || due_s > date + 2 * AUDITS_SPREAD.as_secs();
-            let due_s = due_s.max(ended_s.saturating_add(*pause_s));
-            let is_due = is_misdated || has_come(&mut core.context, self.board, due_s);
+            let delay_s = if self.is_put_off { SIGNER_AUDITS_AFTER.as_secs() } else { 0 };
+            let due_s = (due_s + delay_s).max(ended_s.saturating_add(*pause_s));
+            let is_due = is_misdated && !self.is_put_off || has_come(&mut core.context, self.board, due_s);
             if !(is_due && witnesses.is_synced && feed.is_caught_up() && can_judge(core, content)) {
                 return false;
             }

@@ -63,3 +63,5 @@ pub const AUDIT_BYTES_PER_S: u64 = 64;
 pub const LONGEST_AUDIT_PAUSE: Duration = Duration::from_secs(4 * 3600);
 /// An audit has found a mistake, or could not tell: it is repeated. Each wait is four times the last.
 pub const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(60);
+/// The board has stayed open since the device signed its snapshot: it audits that, well before the records are erased.
+pub const SIGNER_AUDITS_AFTER: Duration = Duration::from_hours(6);

@@ -2,7 +2,11 @@
 //!
 //! fjall's own workers take one step for each ingestion. A large index needs more, so they fall behind even while
 //! idle. This takes steps until none is left, and nobody waits for it unless it is at work.
+//!
+//! A step writes its result before it frees anything, and a full disk stops the node. So a step waits for room, and
+//! the node keeps that room free.
 
+use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -12,6 +16,7 @@ use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Keyspace};
 use lsm_tree::SeqNo;
 
+use super::room::Room;
 use crate::engine::backend::{Failure, Outcome};
 
 /// Ingestion has no brake of its own, and every run that awaits compaction slows reads.
@@ -24,6 +29,9 @@ const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
 /// Choosing a step takes time with the square of a level's files. Beyond this many in all, files and levels grow instead.
 /// The tree then stays at four levels, of which the largest that is drained has 800 files.
 const MOST_FILES: u64 = 5120;
+/// The library merges at most this many files of a deeper level in one step.
+const MOST_MERGED_FILES: u64 = 50;
+const ROOM_CHECKED_EVERY: Duration = Duration::from_secs(1);
 
 /// Dropping it waits for the present step.
 pub struct Compactor {
@@ -34,6 +42,7 @@ pub struct Compactor {
 struct Shared {
     keyspace: Keyspace,
     least_file_bytes: u64,
+    room: Room,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -43,15 +52,23 @@ struct State {
     /// The tree has changed since the last step began.
     is_due: bool,
     is_stepping: bool,
+    awaits_room: bool,
     is_closed: bool,
     failure: Option<Failure>,
 }
 
+#[derive(PartialEq)]
+enum Step {
+    Changed,
+    Needless,
+    LacksRoom,
+}
+
 impl Compactor {
     /// It begins with whatever the last run left undone.
-    pub fn start(keyspace: Keyspace, least_file_bytes: u64) -> Outcome<Compactor> {
+    pub fn start(keyspace: Keyspace, least_file_bytes: u64, room: Room) -> Outcome<Compactor> {
         let state = Mutex::new(State { is_due: true, ..State::default() });
-        let shared = Arc::new(Shared { keyspace, least_file_bytes, state, changed: Condvar::new() });
+        let shared = Arc::new(Shared { keyspace, least_file_bytes, room, state, changed: Condvar::new() });
         let for_thread = shared.clone();
         let thread =
             std::thread::Builder::new().name("store-compact".into()).spawn(move || for_thread.run())?;
@@ -103,7 +120,10 @@ impl Shared {
             self.update(|state| {
                 state.is_stepping = false;
                 match step {
-                    Ok(has_changed) => state.is_due |= has_changed,
+                    Ok(step) => {
+                        state.is_due |= step == Step::Changed;
+                        state.awaits_room = step == Step::LacksRoom;
+                    }
                     // The next start reads the files' checksums, which tell damage from a failing disk.
                     Err(error) => state.failure = Some(Failure::Io(format!("compaction failed: {error}"))),
                 }
@@ -114,23 +134,39 @@ impl Shared {
     /// Waits for work. Returns whether to go on.
     fn begin_step(&self) -> bool {
         let goes_on = |state: &State| !state.is_closed && state.failure.is_none();
-        let state = self.changed.wait_while(self.state(), |state| goes_on(state) && !state.is_due);
-        let mut state = state.unwrap_or_else(|poisoned| poisoned.into_inner());
+        let state = self.state();
+        let patience = if state.awaits_room { ROOM_CHECKED_EVERY } else { Duration::MAX };
+        let waited =
+            self.changed.wait_timeout_while(state, patience, |state| goes_on(state) && !state.is_due);
+        let (mut state, _) = waited.unwrap_or_else(|poisoned| poisoned.into_inner());
         (state.is_due, state.is_stepping) = (false, goes_on(&state));
         state.is_stepping
     }
 
-    /// Returns whether the tree has changed.
-    fn step(&self) -> lsm_tree::Result<bool> {
+    fn step(&self) -> lsm_tree::Result<Step> {
         let tree = &self.keyspace.tree;
-        let before = tree.current_version().id();
-        tree.compact(Arc::new(strategy(self.least_file_bytes, tree.disk_space())), KEEP_NOTHING_OLD)?;
-        let after = tree.current_version();
-        // The strategy looks only at the fullest level, and does nothing if every merge there would be too large.
-        if after.id() == before && after.l0().run_count() >= FULL_RUNS {
-            return self.rewrite().map(|()| true);
+        let (before, is_full) = (tree.current_version().id(), tree.l0_run_count() >= FULL_RUNS);
+        let bytes =
+            step_bytes(tree.current_version().iter_levels().map(|level| level.size()), self.least_file_bytes);
+        // A full tree takes no flush, so waiting would free nothing. Most steps need far less than the bound.
+        if !is_full && !self.room.has(bytes)? {
+            return Ok(Step::LacksRoom);
         }
-        Ok(after.id() != before)
+        tree.compact(Arc::new(strategy(self.least_file_bytes, tree.disk_space())), KEEP_NOTHING_OLD)?;
+        if tree.current_version().id() != before {
+            return Ok(Step::Changed);
+        } else if !is_full {
+            return Ok(Step::Needless);
+        }
+        // The strategy looks only at the fullest level, and does nothing if every merge there would be too large.
+        if !self.room.has(tree.disk_space())? {
+            return Err(std::io::Error::new(
+                ErrorKind::StorageFull,
+                "the disk has no room to rewrite the index",
+            )
+            .into());
+        }
+        self.rewrite().map(|()| Step::Changed)
     }
 
     fn rewrite(&self) -> lsm_tree::Result<()> {
@@ -148,8 +184,20 @@ impl Shared {
     }
 }
 
+/// About the most that one step writes, given the levels' sizes. It merges all of level 0 with the next that has files.
+pub fn step_bytes(levels: impl Iterator<Item = u64>, least_file_bytes: u64) -> u64 {
+    let levels = Vec::from_iter(levels);
+    let (total, mut deeper) = (levels.iter().sum(), levels.iter().skip(1).filter(|bytes| **bytes > 0));
+    let first = levels.first().unwrap_or(&0) + deeper.next().unwrap_or(&0);
+    first.max(MOST_MERGED_FILES * file_bytes(least_file_bytes, total)).min(total)
+}
+
+fn file_bytes(least_file_bytes: u64, index_bytes: u64) -> u64 {
+    least_file_bytes.max(index_bytes / MOST_FILES)
+}
+
 pub fn strategy(least_file_bytes: u64, index_bytes: u64) -> Leveled {
-    let file_bytes = least_file_bytes.max(index_bytes / MOST_FILES);
+    let file_bytes = file_bytes(least_file_bytes, index_bytes);
     // Every flush spans all keys, so merging fewer times, in smaller levels, halves the cost.
     Leveled::default().with_l0_threshold(8).with_table_target_size(file_bytes)
 }

@@ -12,7 +12,8 @@ use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use lsm_tree::{SeqNo, Tree};
 
 use super::Options;
-use super::compactor::{Compactor, strategy};
+use super::compactor::{Compactor, step_bytes, strategy};
+use super::room::Room;
 use super::sieves::Runs;
 use crate::engine::backend::{Failure, Outcome, Sink};
 
@@ -25,6 +26,8 @@ pub struct Index {
     keyspace: Keyspace,
     _database: Database,
     sieve_bytes: u64,
+    least_file_bytes: u64,
+    pub room: Room,
 }
 
 /// The tree as it was at one moment. It holds a closure because the library does not export its type.
@@ -32,6 +35,8 @@ pub struct Version {
     pub bytes: u64,
     /// How many sorted runs a read may have to look into.
     pub runs: usize,
+    /// What the next step of compaction may write.
+    pub step_bytes: u64,
     pub files: Arc<Runs>,
     pub range: Box<dyn Fn(Range<Vec<u8>>) -> Entries + Send + Sync>,
 }
@@ -52,8 +57,11 @@ impl Index {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         })?;
+        let room = Room { dir: dir.into(), spare_bytes: options.spare_bytes };
         Ok(Index {
-            compactor: Compactor::start(keyspace.clone(), options.index_file_bytes)?,
+            compactor: Compactor::start(keyspace.clone(), options.index_file_bytes, room.clone())?,
+            least_file_bytes: options.index_file_bytes,
+            room,
             keyspace,
             _database: database,
             sieve_bytes: options.cache_bytes / 2,
@@ -69,6 +77,7 @@ impl Index {
         };
         let bytes = files.iter_levels().map(|level| level.size()).sum();
         let runs = files.iter_levels().map(|level| level.run_count()).sum();
+        let step_bytes = step_bytes(files.iter_levels().map(|level| level.size()), self.least_file_bytes);
         let tables = files.iter_levels().flat_map(|level| level.iter()).map(|run| &run[..]);
         // A start does not wait for sieves.
         let files = Arc::new(match last {
@@ -83,7 +92,7 @@ impl Index {
             let entries = Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None);
             Box::new(entries.map(|entry| Ok(entry.map(|entry| (entry.key.user_key, entry.value))?)))
         };
-        Version { bytes, runs, files, range: Box::new(range) }
+        Version { bytes, runs, step_bytes, files, range: Box::new(range) }
     }
 
     /// Call [`Compactor::await_room`] first.

@@ -13,6 +13,7 @@ mod index;
 mod inspection;
 mod read_ahead;
 mod readers;
+mod room;
 mod sieves;
 mod table;
 mod threads;
@@ -59,6 +60,8 @@ pub struct Options {
     pub scrub_interval: Duration,
     /// While the disk has less free, dead space is given back without waiting for more.
     pub wanted_free_bytes: u64,
+    /// Compacting and reclaiming leave this much of the disk to the log and to flushes.
+    pub spare_bytes: u64,
     /// The log's files are cut down to what they have needed in this time.
     pub log_review_interval: Duration,
     /// Whether to read the store from the disk itself on opening. After a failed write, the system's page cache
@@ -167,6 +170,11 @@ impl DiskStore {
         self.backend.table().index_runs()
     }
 
+    /// How much of the disk must be free for compaction to go on.
+    pub fn compaction_bytes(&self) -> u64 {
+        self.backend.table().compaction_bytes()
+    }
+
     /// `wake` runs on the store's threads when there is something for [`crate::Store::poll_fetched`]. Call this once.
     pub fn wake_after_fetches(&self, wake: impl Fn() + Send + Sync + 'static) {
         assert!(self.backend.readers().wake.set(Box::new(wake)).is_ok(), "a store wakes one thread");
@@ -206,6 +214,7 @@ impl Default for Options {
             scrub_bytes_per_s: 16 << 20,
             scrub_interval: Duration::from_secs(6 * 3600),
             wanted_free_bytes: 0,
+            spare_bytes: 16 << 20,
             log_review_interval: Duration::from_secs(60),
             distrusts_page_cache: false,
             read_delay_ms: Arc::default(),

@@ -28,8 +28,6 @@ const FLOOD_HEAP_CHUNK_BYTES: usize = 128;
 const MOVE_BYTES: u64 = 16 << 20;
 /// How many values to move are looked up in one pass over the index, and so held in memory.
 const LISTED_VALUES: u64 = 500_000;
-/// Reclaiming leaves this much of the disk to the log and to flushes.
-const SPARE_BYTES: u64 = 16 << 20;
 /// An entry's lengths, sequence number and share of the filters, at most.
 const ENTRY_OVERHEAD_BYTES: u64 = 16;
 pub const INDEX: &str = "index";
@@ -95,6 +93,10 @@ impl DiskTable {
         lock(&self.current).version.runs
     }
 
+    pub fn compaction_bytes(&self) -> u64 {
+        lock(&self.current).version.step_bytes
+    }
+
     pub fn heap_bytes(&self) -> u64 {
         self.heap_bytes.load(Relaxed)
     }
@@ -153,8 +155,7 @@ impl DiskTable {
 
     /// Whether this much can be rewritten without filling the disk, which would stop the node.
     pub fn has_room_for(&self, bytes: u64) -> Outcome<bool> {
-        let disk = rustix::fs::statvfs(&self.heap_dir).map_err(std::io::Error::from)?;
-        Ok(bytes == 0 || disk.f_bavail.saturating_mul(disk.f_frsize) >= bytes.saturating_add(SPARE_BYTES))
+        Ok(self.index.room.has(bytes)?)
     }
 
     fn empty_and_delete(&self, files: &[HeapFile], mut values: Vec<(Slice, Place)>) -> Outcome<()> {

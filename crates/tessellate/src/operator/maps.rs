@@ -141,6 +141,8 @@ impl Change {
         let is_dropped =
             |old: &NodeInfo| !old.shards.is_empty() && nodes.iter().all(|new| new.number != old.number);
         let mut fleet = Fleet::from(seat);
+        // No node has to answer, so this holds up no map that is signed unchecked.
+        rivals::ensure_no_rotation_has_passed(&fleet)?;
         let is_replanned = next_giver.map_or(Ok(false), |giver| replace_plan(&mut fleet, giver, &nodes))?;
         let mut seat = fleet.seat;
         if !is_replanned {
@@ -169,7 +171,6 @@ fn ensure_at_rest(seat: Seat) -> anyhow::Result<Seat> {
         fleet.seat.settled().map_version == last,
         "your nodes have a newer map than this file; `operator merge` their federation.learned.toml first"
     );
-    rivals::ensure_no_rotation_has_passed(&fleet)?;
     Ok(fleet.seat)
 }
 

@@ -176,10 +176,11 @@ fn nodes_keep_their_map_through_a_rotation_that_is_applied_to_an_older_file() {
         relays.restart([0]);
         let dir = relays.cluster.dir.clone();
         let run = |line: &str| operator(&dir, line).expect(0);
+        copy_old_keys(&relays);
         run("keygen --add --keys nodes/tokyo-0/operator.keys");
         fs::write(dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo")))).unwrap();
         REGIONS[..3].iter().for_each(|name| _ = run(&format!("endorse {} proposal.toml", seat(name))));
-        run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()));
+        run(&add_node_without_the_new_key());
         relays.wait_until(|report| report.edition.map_versions[2] == 2);
         relays.kill((!is_running).then_some(2));
         operator(&dir, "amend --federation old.toml proposal.toml").expect_failure("a new proposal");
@@ -268,14 +269,27 @@ fn a_rotation_that_would_take_the_map_back_is_refused() {
     let relays = Relays::start();
     let run = |line: &str| operator(&relays.cluster.dir, line);
     let endorse = |name| run(&format!("endorse {} proposal.toml", seat(name)));
+    copy_old_keys(&relays);
     run("keygen --add --keys nodes/tokyo-0/operator.keys").expect(0);
     let proposal = run(&format!("propose-key {}", seat("tokyo"))).expect(0);
     fs::write(relays.cluster.dir.join("proposal.toml"), proposal).unwrap();
     REGIONS[..3].iter().for_each(|name| _ = endorse(name).expect(0));
-    run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()))
-        .expect(0);
+    run(&add_node_without_the_new_key()).expect(0);
     endorse("sydney").expect_failure("a new proposal");
     run("amend --federation federation.toml proposal.toml").expect_failure("a new proposal");
+}
+
+fn copy_old_keys(relays: &Relays) {
+    let dir = &relays.cluster.dir;
+    fs::copy(dir.join("nodes/tokyo-0/operator.keys"), dir.join("old.keys")).unwrap();
+}
+
+/// A file of keys from before `keygen` gives the command no reason to look for a rotation.
+fn add_node_without_the_new_key() -> String {
+    format!(
+        "add-node --federation federation.toml --keys old.keys --unchecked --gateway-only --node {}",
+        free_address()
+    )
 }
 
 /// Tokyo's new key is applied to a file that no node has yet.
@@ -283,6 +297,7 @@ fn rotation_on_its_way() -> Relays {
     let mut relays = Relays::start();
     detach(&mut relays, 0..0);
     let run = |line: &str| operator(&relays.cluster.dir, line).expect(0);
+    copy_old_keys(&relays);
     run("keygen --add --keys nodes/tokyo-0/operator.keys");
     fs::write(relays.cluster.dir.join("proposal.toml"), run(&format!("propose-key {}", seat("tokyo"))))
         .unwrap();
@@ -297,7 +312,9 @@ fn no_map_is_signed_that_a_rotation_on_its_way_would_void() {
     let dir = relays.cluster.dir.clone();
     let run = |line: &str| operator(&dir, line);
     let add = format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address());
-    run(&add).expect_failure("your new key has its endorsements");
+    for flag in ["", " --unchecked"] {
+        run(&format!("{add}{flag}")).expect_failure("your new key has its endorsements");
+    }
     run("merge --federation federation.toml old.toml").expect(0);
     relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
     run(&add).expect(0);
@@ -307,11 +324,11 @@ fn no_map_is_signed_that_a_rotation_on_its_way_would_void() {
 /// An open bug.
 #[test]
 #[should_panic(expected = "the map has gone back")]
-fn nor_is_one_void_that_is_signed_unchecked() {
+fn nor_is_one_void_that_is_signed_with_an_old_file_of_keys() {
     let mut relays = rotation_on_its_way();
     let dir = relays.cluster.dir.clone();
     let run = |line: &str| operator(&dir, line).expect(0);
-    run(&format!("add-node {} --unchecked --gateway-only --node {}", seat("tokyo"), free_address()));
+    run(&add_node_without_the_new_key());
     relays.wait_until(|report| report.edition.map_versions[2] == 2);
     run("merge --federation federation.toml old.toml");
     relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());

@@ -1,8 +1,9 @@
 //! Restores take turns, since two that start from one state would both insert what it lacks.
 //!
-//! A device saves a [bid](Catalogue::bidding), syncs, and goes ahead if no other bid stands. A sync has every saved
-//! edit, so of two that do so at once at least one sees the other. The higher bid then gives way. A bid's end follows
-//! the restore in its device's edits, so the next in turn finds the copies and makes none.
+//! A device has three relays sign for a [bid](Catalogue::bidding), syncs, and goes ahead if no other bid stands. A sync
+//! hears one of those three, or two where four answer and one may lie. So of two devices that do so at once at least one
+//! sees the other. The higher bid then gives way. A bid's end follows the restore in its device's edits, so the next in
+//! turn finds the copies and makes none.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +32,7 @@ struct Bid {
     id: u64,
     edit: EditId,
     made_at: Time,
-    /// A sync has begun since it was saved, and since any other stood.
+    /// A sync has begun since three relays have signed for it, and since any other stood.
     is_syncing: bool,
 }
 
@@ -120,9 +121,10 @@ impl<S: Store, D: Document> Device<S, D> {
             let random: u32 = self.core.context.rng.random();
             self.bid(id, u64::from(random) << 32 | u64::from(self.bid_mark()))
         });
-        let is_saved = self.edit_state(id, bid.edit) == Ok(EditState::Saved);
+        let is_settled = self.edit_state(id, bid.edit) == Ok(EditState::Saved)
+            && self.outbox.own_edits(id).all(|(edits, ..)| !edits.contains(bid.edit));
         let (board, context) = (self.boards.get_mut(&id).expect("it is open"), &mut self.core.context);
-        if is_saved && !std::mem::replace(&mut bid.is_syncing, true) {
+        if is_settled && !std::mem::replace(&mut bid.is_syncing, true) {
             board.sync_quietly();
             self.subscriptions.renew(context, Topic::Board(id));
             context.agenda.touch(Topic::Board(id));

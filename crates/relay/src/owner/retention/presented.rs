@@ -13,6 +13,7 @@ use tessellate_wire::log::{Records, records_under};
 use tessellate_wire::record::{Endorsement, Header, Record, SnapshotNotice};
 use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Map, Topic, UserId};
 
+use super::seconders::awaited_writers;
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshots::MAX_NOTICES_FROM_PEER;
 use crate::owner::shared::Shared;
@@ -150,7 +151,7 @@ impl<S: Store> Shared<S> {
         places.sort_by_key(|place| records_under(&listed.0[*place].notice.covers));
         let roster = self
             .with_epochs(|epochs, host| (!places.is_empty()).then(|| epochs.roster(host, board.group))?);
-        let joinings = roster.map(|roster| writers_joinings(&roster)).unwrap_or_default();
+        let joinings = roster.map(|roster| awaited_writers(&roster, 0)).unwrap_or_default();
         let (mut spent, mut room) = (Vec::new(), MAX_KEPT_FOR_WRITERS);
         for place in places {
             let (old, blob) = (&listed.0[place], listed.0[place].notice.blob);
@@ -172,11 +173,16 @@ impl<S: Store> Shared<S> {
         spent
     }
 
-    pub(super) fn checkers(&mut self, board: BoardId, roster: &Roster) -> Checkers {
+    pub(super) fn checkers(
+        &mut self,
+        board: BoardId,
+        roster: &Roster,
+        joinings: Map<UserId, u64>,
+    ) -> Checkers {
         if self.history(board).presenters.is_empty() {
             return Checkers::default();
         }
-        let (latest, joinings) = (self.before_embargoes(board, u64::MAX), writers_joinings(roster));
+        let latest = self.before_embargoes(board, u64::MAX);
         let presenters = self.history(board).presenters.iter();
         let mut presenters =
             Vec::from_iter(presenters.map(|&(device, epoch)| (roster.user_of(device), epoch.min(latest))));
@@ -209,10 +215,4 @@ impl Checkers {
 
 fn can_check(user: UserId, joined: u64, (presenter, epoch): (Option<UserId>, u64)) -> bool {
     joined <= epoch && Some(user) != presenter
-}
-
-/// The epoch since which each user that has a writing device has been a member.
-fn writers_joinings(roster: &Roster) -> Map<UserId, u64> {
-    let joined = roster.joinings();
-    roster.regular_writers().filter_map(|(_, seat)| Some((seat.user, *joined.get(&seat.user)?))).collect()
 }

@@ -15,6 +15,8 @@ use tessellate_wire::log::records_under;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Map, Time, Topic};
 
+use super::idle_snapshots::Sequel;
+use super::seconders::Occasion;
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::{Access, Caller};
 use crate::owner::Shared;
@@ -80,6 +82,8 @@ pub struct SnapshotWatch {
     is_quiet: bool,
     /// Whether the list has a snapshot that is not confirmed, if that has been looked up since it changed.
     pub has_proposal: Option<bool>,
+    /// The standing snapshots of a full group that have been looked past.
+    pub(super) sequels: Vec<Sequel>,
 }
 
 impl SnapshotQuestions {
@@ -336,13 +340,19 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     let is_young = is_young && (total == 0 || !has_proposal(shared, board));
     let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(board) };
     let uncovered = snapshots.standing().map(since).min().unwrap_or(total);
+    let idle = if is_over_quota { shared.idle_snapshots(board, &snapshots) } else { Vec::new() };
     let remaining = |snapshot @ Snapshot { notice, is_confirmed, .. }: &Snapshot| {
         let later = since(snapshot);
         let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
         let wanted = match is_confirmed {
             true if has_more_to_free && !shared.awaits_trim(board, notice.blob) => 0,
             // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
-            true if is_over_quota && !shared.awaits_trim(board, notice.blob) => NOTICES + 1,
+            true if is_over_quota
+                && !shared.awaits_trim(board, notice.blob)
+                && !idle.contains(&notice.blob) =>
+            {
+                NOTICES + 1
+            }
             true => threshold(usual),
             // Each that nobody confirms doubles the wait, so that they do not pile up.
             false => threshold(usual).max(uncovered.saturating_sub(later)),
@@ -452,7 +462,7 @@ fn pick_a_writer(
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
     shared.leave_out_embargoed(board, &mut callers);
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
-        let may_second = shared.seconders(board, *author, snapshot.is_presented);
+        let may_second = shared.seconders(board, *author, snapshot.is_presented, Occasion::Asking);
         callers.retain(|caller| may_second(caller.device));
         // A newcomer could only repeat it.
         if snapshot.is_presented && callers.iter().any(|caller| caller.device == *author) {

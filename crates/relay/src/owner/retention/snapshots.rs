@@ -6,9 +6,10 @@ use tessellate_wire::log::{Head, Heads, LogId, Records, Run, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::retired::{is_mark, mark_in};
-use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
+use tessellate_wire::{BoardId, Hash, RelayId, Topic, decode, encode};
 
 use super::presented::{is_confirmed_among, is_presentation};
+use super::seconders::Occasion;
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Owner;
@@ -109,36 +110,6 @@ impl<S: Store> Shared<S> {
         snapshots
     }
 
-    /// Tells which writers may confirm the author's snapshot: another user's devices where two users write, and else
-    /// any. The author itself does so with a second record, since its user's other devices may be gone for good.
-    /// So does the author of a presented snapshot that nobody else could check.
-    pub(super) fn seconders(
-        &mut self,
-        board: BoardId,
-        author: DeviceId,
-        is_presented: bool,
-    ) -> impl Fn(DeviceId) -> bool + use<S> {
-        let is_alone = self.group(board.group).standing.is_some_and(|standing| standing.writers == 1);
-        let roster =
-            self.with_epochs(|epochs, host| (!is_alone).then(|| epochs.roster(host, board.group))?);
-        let shared = roster.filter(|roster| {
-            let own = roster.seat(author).filter(|seat| Some(seat.user) == roster.owner());
-            let mut writers = roster.regular_writers().map(|(_, seat)| seat).chain(own);
-            writers.next().is_some_and(|first| writers.any(|other| other.user != first.user))
-        });
-        let checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
-        let is_unchecked = is_presented
-            && checkers.is_empty()
-            && self.history(board).presenters.iter().any(|(presenter, _)| *presenter == author);
-        let shared = shared.filter(|_| !is_unchecked);
-        move |device| {
-            shared.as_ref().is_none_or(|roster| {
-                let pair = [author, device].map(|signer| roster.user_of(signer));
-                pair[0] != pair[1] && checkers.are_among(pair)
-            })
-        }
-    }
-
     pub(super) fn save_snapshots(&mut self, board: BoardId, mut snapshots: Snapshots) {
         for blob in snapshots.make_room() {
             self.release_blob(board, blob);
@@ -233,7 +204,7 @@ impl<S: Store> Owner<S> {
             || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
             || !record.is_signed_for(&topic)
             || snapshot.signers.first().is_some_and(|(first, _)| {
-                !self.shared.seconders(board, *first, snapshot.is_presented)(author)
+                !self.shared.seconders(board, *first, snapshot.is_presented, Occasion::Accepting)(author)
             })
         {
             return;

@@ -4,6 +4,7 @@ mod embargoes;
 mod endorsements;
 mod failing_closed;
 mod freeing;
+mod idle;
 mod loose_ends;
 mod merged_trims;
 mod presenting;

@@ -471,23 +471,48 @@ fn a_full_group_is_trimmed_on_a_newcomers_word_only_once_the_earlier_writer_is_a
     assert!(world.run_within(3 * MINUTE, |world| world.is_saved(waiting)), "the group stays full");
 }
 
-/// A known issue, like the next.
+/// Bob misses his weekly rotation. Returns once he has come back and read all.
+fn outwrite_the_quota_beside_a_long_absence(editors: usize) {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    (0..editors).for_each(|_| _ = let_in(&mut world, ann, group, Role::Editor));
+    crate::trimmed::pass_hours(&mut world, 9 * 24);
+    world.run_for(10 * MINUTE);
+    outwrite_the_quota(&mut world, ann, group);
+    world.start(bob);
+    world.open(bob, group);
+    world.settle();
+    assert_eq!(world.board(bob, group), world.board(ann, group));
+    assert!(world.board(bob, group).contains_key("early"));
+}
+
+#[test]
+fn newcomers_trim_a_full_group_while_an_earlier_writer_stays_away() {
+    outwrite_the_quota_beside_a_long_absence(1);
+}
+
+#[test]
+fn a_writer_whose_colleagues_never_connect_goes_on_saving() {
+    outwrite_the_quota_beside_a_long_absence(0);
+}
+
+/// A known issue: relays cannot tell such a colleague from one who will check the snapshot tomorrow.
 #[test]
 #[should_panic(expected = "the group is full")]
-fn newcomers_trim_a_full_group_while_an_earlier_writer_stays_away() {
+fn so_does_one_who_fills_the_quota_in_their_first_week_away() {
     let mut world = crate::space::with_quota(500_000);
     let ([ann, _], group) = with_absent_writer(&mut world);
-    let_in(&mut world, ann, group, Role::Editor);
     outwrite_the_quota(&mut world, ann, group);
 }
 
-/// A known issue: relays trim nothing on one user's word.
 #[test]
-#[should_panic(expected = "the group is full")]
-fn a_writer_whose_colleagues_never_connect_goes_on_saving() {
-    let mut world = crate::space::with_quota(500_000);
+fn a_group_with_room_waits_for_a_colleague_however_long() {
+    let mut world = world(10);
     let ([ann, _], group) = with_absent_writer(&mut world);
-    outwrite_the_quota(&mut world, ann, group);
+    crate::trimmed::pass_hours(&mut world, 90 * 24);
+    super::write(&mut world, ann, group, 200);
+    world.run_for(10 * MINUTE);
+    assert_eq!(super::trimmed_at(&mut world, relay(0), group), 0);
 }
 
 #[test]

@@ -96,13 +96,17 @@ fn a_signer_objects_to_its_own_wrong_snapshot() {
     assert!(latecomer_has_edit(&mut world, ann, group), "nobody has objected");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "nobody has objected")]
 fn so_does_one_that_keeps_the_board_open() {
     let mut world = world(2, |_| {});
     let ([ann], group) = team(&mut world);
     lose_an_edit(&mut world, &[ann], group);
-    world.run_for(ms(200_000));
+    world.run_for(ms(7 * 3_600_000));
     assert!(world.device(ann).wrong_snapshots() > 0, "nobody has objected");
+    // The day since the trim is over, and the objection has kept the records.
+    world.run_for(ms(19 * 3_600_000));
+    mend(&mut world, &[ann], group);
+    world.recover(ann, group);
+    world.run_for(ms(200_000));
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
 }

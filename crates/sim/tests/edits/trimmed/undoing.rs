@@ -90,6 +90,8 @@ fn after_one_objection_every_member_gets_the_edit_back_and_right_boards_are_left
         assert!(!has_edit(&world, device, group), "the snapshot is right");
     }
     world.kill(away);
+    // The person's objection is to be the only one.
+    [ann, bob].into_iter().for_each(|signer| world.act(signer, |core| core.waive_audit(group.first_board())));
     pass_hours(&mut world, 20);
     for writer in [ann, bob] {
         world.restart(writer);

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tessellate_device::Code;
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Fate, World, ms, relay};
 use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
 
 use super::{save, sync, view};
 use crate::team;
@@ -119,4 +120,21 @@ fn restores_keep_their_turns_while_their_devices_change_relay() {
         let granted = all.iter().filter(|device| may_restore(&world, **device, group)).count();
         assert_eq!(granted, 1, "after {delay} ms");
     }
+}
+
+/// Another device's sync can miss a bid that only two relays have, if one of them lies or both are out of its reach.
+#[test]
+fn a_turn_waits_for_a_third_relay_to_sign_for_the_bid() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    save(&mut world, ann, group).unwrap();
+    world.settle();
+    world.tamper(move |packet| match crate::message_to(packet, ann) {
+        Some(ToDevice::Receipt(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    ask(&mut world, ann, group);
+    assert!(!gets_turn_within(&mut world, ann, group, 1), "two signatures were enough");
+    world.stop_tampering();
+    assert!(gets_turn_within(&mut world, ann, group, 11));
 }
