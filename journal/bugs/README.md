@@ -7,6 +7,17 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Saving, refused work and the device's store
 
+- [An old board in a full group was snapshotted without end](old-board-is-snapshotted-without-end.md)
+- [A signer that kept its board open never audited its snapshot](signer-never-audits.md)
+- [Compaction filled a nearly full node's disk](compaction-ignores-the-reserve.md)
+- [Restored relays erased a group that its owner had brought back](restored-relays-erase-an-undeleted-group.md)
+- [A long-lived board of the Rust SDK still ran out of Yjs's clock](revert-took-the-clock-fix.md)
+- [A refused `board set` vanished from every export](refused-set-vanishes-from-exports.md)
+- [Two kinds of refused edit ended with the page](refused-edits-that-nothing-keeps.md)
+- [Commands edited a detached board's old copy in vain](set-on-an-old-copy.md)
+- [An automatic version rested on an old sync](version-from-an-old-sync.md)
+- [A group that a fast clock had founded got no automatic versions](fast-founder-gets-no-versions.md)
+- **Partly open:** [One relay's crash made restores skip their turns](failover-ends-a-restores-turn.md)
 - [A nearly full disk stopped a device in Node.js](compaction-fills-the-disk.md)
 - [A damaged row made an edit saved without what it built on](damaged-row-forgets-a-premise.md)
 - [A demotion dropped an unsaved version](demotion-drops-an-unsaved-version.md)
@@ -538,7 +549,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [Retained trims bring a node to its reserve](retained-trims-fill-the-disk.md)
 - [A connected writer was never asked about further boards](connected-writer-never-confirms-further-boards.md)
 - [Waiting edits kept a full space full](waiting-edits-keep-a-full-space-full.md)
-- **Open:** [A board whose other writers all stay away fills its quota](lone-writer-fills-its-quota.md)
+- **Partly open:** [A board whose other writers all stay away fills its quota](lone-writer-fills-its-quota.md)
 
 ## Operators and disks
 
