@@ -13,6 +13,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [Restored relays erased a group that its owner had brought back](restored-relays-erase-an-undeleted-group.md)
 - [A long-lived board of the Rust SDK still ran out of Yjs's clock](revert-took-the-clock-fix.md)
 - [A refused `board set` vanished from every export](refused-set-vanishes-from-exports.md)
+- [A named version that a quota refused was dropped in silence](refused-version-is-dropped-in-silence.md)
 - [Two kinds of refused edit ended with the page](refused-edits-that-nothing-keeps.md)
 - [Commands edited a detached board's old copy in vain](set-on-an-old-copy.md)
 - [An automatic version rested on an old sync](version-from-an-old-sync.md)

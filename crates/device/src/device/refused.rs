@@ -53,12 +53,17 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Keeps, as refused, all that a document of the app's cannot send, in place of what it last kept under this key.
-    /// Exports leave out a subdocument's update, since that is no part of the board.
-    pub fn keep_stranded(&mut self, id: BoardId, key: &str, update: Vec<u8>, is_subdocument: bool) {
+    /// Exports leave out one that `is_apart` from the board, such as a subdocument or a version.
+    pub fn keep_stranded(&mut self, id: BoardId, key: &str, update: Vec<u8>, is_apart: bool) {
         self.forget_stranded(id, key);
-        let (update, apart) = if is_subdocument { (Vec::new(), Some(update.into())) } else { (update, None) };
+        let (update, apart) = if is_apart { (Vec::new(), Some(update.into())) } else { (update, None) };
         let stranded = Some(Stranded { key: key.into(), apart });
         self.set_aside(id, RefusedEdit { stranded, ..self.unnumbered(update) });
+    }
+
+    pub(super) fn kept_apart(&self, id: BoardId, key: &str) -> Option<Bytes> {
+        let mut all = RefusedEdit::all(&self.core.context.rows, id).into_iter().filter_map(|it| it.stranded);
+        all.find(|stranded| stranded.key == key)?.apart
     }
 
     /// The document can send it after all, or has been deleted.

@@ -39,7 +39,7 @@ pub(crate) struct RefusedEdit {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stranded {
     pub key: String,
-    /// The update, if it is a subdocument's, which must not be merged with the board.
+    /// The update, if it is a subdocument's or a version's, which must not be merged with the board.
     pub apart: Option<Bytes>,
 }
 

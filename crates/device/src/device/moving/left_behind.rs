@@ -99,14 +99,16 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Call it once the uploads have ended. Returns false while a version may yet be refused.
     pub(super) fn note_arrivals(&mut self, new: BoardId, sent: &mut Vec<Luggage>) -> Result<bool, Error> {
         let (mut notes, unsaved) = (Catalogue::default(), self.unsaved_versions());
+        let mut is_refused = false;
         for luggage in sent.iter().copied() {
             match luggage {
                 Luggage::Version(id) if unsaved.contains(&id) => return Ok(false),
-                Luggage::Version(id) if self.refused_versions.contains(&id) => {
-                    return Err(VersionError::Refused.into());
-                }
+                Luggage::Version(id) if self.take_version_refusal(new, id) => is_refused = true,
                 _ => notes.merge(Catalogue::arriving(luggage)),
             }
+        }
+        if is_refused {
+            return Err(VersionError::Refused.into());
         }
         sent.clear();
         self.edit_catalogue(new, notes);

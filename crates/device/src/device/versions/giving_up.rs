@@ -79,6 +79,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 {
                     self.refused_versions.insert(entry.id);
                     if entry.name.is_some() {
+                        self.keep_given_up(id, blob, entry.id);
                         self.edit_catalogue(id, Catalogue::giving_up(blob));
                     }
                     self.end_version(id, blob);

@@ -104,13 +104,15 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Whether a version that this device has made or opened is uploaded, and the edit that lists it is saved.
     pub fn is_version_saved(&mut self, id: BoardId, version: VersionId) -> Result<bool, Error> {
+        // The edits that end it may wait behind the same quota.
+        if self.take_version_refusal(id, version) {
+            return Err(VersionError::Refused.into());
+        }
         if !self.awaited_versions.contains(&version) {
             self.awaited_versions = self.unsaved_versions();
         }
         if self.awaited_versions.contains(&version) {
             return Ok(false);
-        } else if self.refused_versions.contains(&version) {
-            return Err(VersionError::Refused.into());
         }
         self.find_version(id, version).map(|_| true)
     }

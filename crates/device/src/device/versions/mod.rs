@@ -72,8 +72,11 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// A version as one Yjs update. `None` while it is fetched: ask again after later turns.
     pub fn version(&mut self, id: BoardId, version: VersionId) -> Result<Option<Vec<u8>>, Error> {
-        let (blob, _) = self.find_version(id, version)?;
-        let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
+        let content = match self.find_version(id, version) {
+            Ok((blob, _)) => self.version_content(id, blob)?,
+            Err(unknown) => Some(self.given_up_content(id, version).ok_or(unknown)?),
+        };
+        let Some(content) = content else { return Ok(None) };
         Ok(Some(self.board_state(id).ok_or(Error::NotMember)?.showable_of(content)?.into()))
     }
 

@@ -1,4 +1,5 @@
-//! Named versions whose maker lost the right to write. They go out once it may write again.
+//! Named versions that were refused. One whose maker lost the right to write goes out once it may write again. One that
+//! a quota has kept out is given up, and stays on the device as refused work unless its caller is told.
 
 use tessellate_wire::{BlobId, BoardId, Topic};
 
@@ -6,7 +7,7 @@ use super::Device;
 use crate::context::Standing;
 use crate::document::Entry;
 use crate::rows::Table;
-use crate::{Document, Store};
+use crate::{Document, Store, VersionId};
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Stores the versions that it makes until its next start as release 0.6 did.
@@ -32,6 +33,28 @@ impl<S: Store, D: Document> Device<S, D> {
             self.begin_upload(id, epoch, content, Entry { is_uploaded: false, ..entry }, change);
             self.end_version(id, blob);
         }
+    }
+
+    /// Its caller may have gone with the id, and this is the only copy unless the version is only being opened.
+    pub(super) fn keep_given_up(&mut self, id: BoardId, blob: BlobId, version: VersionId) {
+        if !self.catalogue(id).versions.values().any(|it| it.id == version && it.is_uploaded)
+            && let Ok(Some(content)) = self.version_content(id, blob)
+        {
+            self.keep_stranded(id, &version.to_string(), content, true);
+        }
+    }
+
+    pub(super) fn given_up_content(&self, id: BoardId, version: VersionId) -> Option<Vec<u8>> {
+        self.kept_apart(id, &version.to_string()).map(Vec::from)
+    }
+
+    /// Whether relays have refused the version. The caller must pass that on, since it is then kept no longer.
+    pub(in crate::device) fn take_version_refusal(&mut self, id: BoardId, version: VersionId) -> bool {
+        if self.outbox.refused_edits(id) > 0 && self.given_up_content(id, version).is_some() {
+            self.forget_stranded(id, &version.to_string());
+            self.refused_versions.insert(version);
+        }
+        self.refused_versions.contains(&version)
     }
 
     /// Call it when the board has become synced. The edit that lists one may count although its receipts were lost.

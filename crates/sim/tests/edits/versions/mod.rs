@@ -6,6 +6,7 @@ mod drafts;
 mod holding;
 mod late_removals;
 mod named;
+mod over_quota;
 mod released;
 mod replaced_devices;
 mod restoring;

@@ -129,7 +129,7 @@ impl Session {
         }
         for id in self.client.boards_with_refused_work().unwrap_or_default() {
             output::note(format!(
-                "note: some of this device's edits or attachments were refused; `board export {id}` still \
+                "note: some of this device's edits, attachments or versions were refused; `board export {id}` still \
                  shows the edits, and `board discard` erases them"
             ));
             if self.client.board_status(id).is_ok_and(|status| status.may_be_saved > 0) {
