@@ -35,7 +35,6 @@ mod snapshot;
 mod snapshotting;
 mod status;
 mod timers;
-#[cfg(feature = "yrs")]
 mod undecided;
 mod unreadable_blobs;
 mod versions;
