@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use tessellate_wire::BoardId;
 
-use super::Board;
 use super::replica::{Replica, stream_of};
+use crate::Store;
 use crate::context::Core;
 use crate::membership::Authority;
 use crate::sealing::{edits_of, parse_authored};
-use crate::{Document, Store};
 
-impl<D: Document> Board<D> {
+#[cfg(feature = "yrs")]
+impl<D: crate::Document> super::Board<D> {
     /// Those that the device can open with what the relays in reach have. `None` while a blob is on its way.
     pub fn undecided_updates<S: Store>(&self, core: &mut Core<S>) -> Option<Vec<Bytes>> {
         updates_waiting_in(core, self.id, &self.full.as_ref()?.content.replica).into_iter().collect()
