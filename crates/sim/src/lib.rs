@@ -29,13 +29,13 @@ mod seeded;
 mod thief;
 mod world;
 
-pub use checks::{PLAINTEXT, Skips, read_map};
+pub use checks::{Ask, Finding, Harm, History, PLAINTEXT, Skips, read_map};
 pub use forger::Unsealed;
 pub use interceptor::Interceptor;
 pub use liar::Lie;
 pub use longhand::Longhand;
 pub use runner::{Command, Violation, run_seeds};
-pub use seeded::{Moves, Outcome, run_moving_seed, run_seed, run_stalling_seed};
+pub use seeded::{Moves, Outcome, run_moving_seed, run_seed, run_stalling_seed, run_team_seed};
 pub use thief::{Theft, keys_mail};
 pub use world::{
     Dev, Fate, LATER_FEATURE, Message, NamesBoard, Packet, Place, Setup, SimDevice, Traffic, Weather, World,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
-use crate::seeded::{Outcome, Plan, has_narrow_lines, run_seed};
+use crate::seeded::{Outcome, Plan, has_narrow_lines, run_seed, run_team_seed};
 
 /// A seed takes a fraction of a second. One that loops within a turn would go on until memory runs out.
 const LONGEST_RUN: Duration = Duration::from_secs(60);
@@ -31,6 +31,9 @@ pub struct Command {
     /// Print every message, event and fault. Best with one seed.
     #[arg(long)]
     trace: bool,
+    /// Play teams' histories, with owners, detaching, purging, versions, stale backups and outages.
+    #[arg(long, conflicts_with_all = ["liars", "narrow", "slower_than", "costlier_than"])]
+    teams: bool,
     /// Skip the seeds in which no relay lies.
     #[arg(long)]
     liars: bool,
@@ -78,14 +81,26 @@ impl Command {
         );
         println!("{} of {count} seeds passed in {:.1?}", count - violations.len(), began.elapsed());
         let Some(Violation { seed, .. }) = violations.first() else { return ExitCode::SUCCESS };
-        eprintln!("to replay one: tessellate-lab sim --seeds {seed} --trace");
+        let kind = if self.teams { " --teams" } else { "" };
+        eprintln!("to replay one: tessellate-lab sim{kind} --seeds {seed} --trace");
         ExitCode::FAILURE
     }
 
     fn play(&self, seed: u64) -> Option<Violation> {
         RUNNING.lock().expect("no holder panics").insert(seed, Instant::now());
-        let outcome = check(seed, self.trace);
+        let violation = if self.teams { self.play_team(seed) } else { self.play_usual(seed) };
         RUNNING.lock().expect("no holder panics").remove(&seed);
+        violation
+    }
+
+    fn play_team(&self, seed: u64) -> Option<Violation> {
+        let findings = run_team_seed(seed, self.trace);
+        findings.iter().for_each(|it| println!("seed {seed}: {:?}: {}", it.harm, it.what));
+        findings.into_iter().next().map(|finding| Violation { seed, what: finding.what })
+    }
+
+    fn play_usual(&self, seed: u64) -> Option<Violation> {
+        let outcome = check(seed, self.trace);
         if let Ok(Outcome { skips, .. }) = &outcome {
             let counts =
                 [skips.checkpoints_sent_to_relays, skips.devices_resumed, skips.devices_told_of_removal];
@@ -121,12 +136,14 @@ fn exit_if_a_seed_hangs() {
 }
 
 fn check(seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
-    catch_unwind(|| run_seed(seed, is_tracing)).map_err(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
-        let what = format!("{} [{:?}]", text.unwrap_or("a panic").replace('\n', " "), Plan::of(seed));
-        Violation { seed, what }
-    })
+    catch_unwind(|| run_seed(seed, is_tracing))
+        .map_err(|panic| Violation { seed, what: format!("{} [{:?}]", describe(&*panic), Plan::of(seed)) })
+}
+
+/// A panic's message, on one line.
+pub(crate) fn describe(panic: &(dyn std::any::Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
+    text.unwrap_or("a panic").replace('\n', " ")
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {

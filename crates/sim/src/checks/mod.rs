@@ -3,6 +3,7 @@
 mod dials;
 mod edits;
 mod epochs;
+mod history;
 mod keys;
 mod logs;
 mod news;
@@ -28,6 +29,7 @@ use self::dials::Dials;
 use self::edits::Edits;
 pub use self::edits::{FORGED, MAP, Made, TEXT, read_forged, read_map, read_text};
 use self::epochs::Epochs;
+pub use self::history::{Ask, Finding, Harm, History};
 use self::keys::Keys;
 pub use self::keys::held_keys;
 use self::logs::Logs;
@@ -283,7 +285,7 @@ impl Checks {
                 self.epochs.see_event(device, event);
                 self.secrecy.see_event(device, core, event);
                 self.keys.see_event(device, core, event);
-                self.owners.see_event(device, core, event);
+                self.owners.see_event(device, core, event, &self.ending, &self.detached);
                 self.trims.see_event(device, core, event);
                 if let membership::Event::Epoch { group, .. } = event {
                     self.removals.see_epoch_entered(core, *group);

@@ -1,7 +1,9 @@
 //! An owner stays an admin until it gives that up itself, and nobody else brings a deleted group back.
 
+use std::collections::BTreeSet;
+
 use tessellate_device::membership::{Change, Event, Role};
-use tessellate_wire::{GroupId, Map, Set, UserId};
+use tessellate_wire::{BoardId, GroupId, Map, Set, UserId};
 
 use crate::{Dev, SimDevice};
 
@@ -23,7 +25,16 @@ impl Owners {
         }
     }
 
-    pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
+    /// The `ending` users have asked to delete their accounts. Whoever leaves the space of a `detached` board may
+    /// leave that too.
+    pub fn see_event(
+        &mut self,
+        device: Dev,
+        core: &mut SimDevice,
+        event: &Event,
+        ending: &BTreeSet<UserId>,
+        detached: &BTreeSet<BoardId>,
+    ) {
         let Event::Epoch { group, .. } = *event else { return };
         let Some(info) = core.membership().group(group).cloned() else { return };
         let is_kept = info.kept_until_unix_s.is_some();
@@ -37,8 +48,11 @@ impl Owners {
         }
         let before = self.seen.insert((device, group), (info.epoch, info.owner, is_kept));
         if let Some((_, Some(owner), was_kept)) = before.filter(|(epoch, ..)| *epoch < info.epoch) {
+            let mut groups = detached.iter().map(|board| board.group).chain([group]);
             assert!(
-                info.owner == Some(owner) || self.giving_up.contains(&(group, owner)),
+                info.owner == Some(owner)
+                    || groups.any(|it| self.giving_up.contains(&(it, owner)))
+                    || ending.contains(&owner),
                 "{group:?} has been taken from its owner"
             );
             assert!(

@@ -14,6 +14,7 @@ mod narrowing;
 mod plan;
 mod stalls;
 mod starving;
+mod teams;
 mod theft;
 mod upgrading;
 mod work;
@@ -36,6 +37,7 @@ pub use self::narrowing::has_narrow_lines;
 pub use self::plan::Plan;
 use self::stalls::Stalls;
 use self::starving::Starving;
+pub use self::teams::run_team_seed;
 use self::theft::Thief;
 use self::upgrading::Upgrading;
 use self::work::Work;
@@ -70,7 +72,7 @@ fn play(seed: u64, is_tracing: bool, mut stalls: Option<&mut Stalls>) -> Outcome
     let mut dice = Dice::new(seed);
     let rng = &mut dice.next("setup");
     let plan = Plan::of(seed);
-    let mut world = build_world(&plan, seed, is_tracing, rng);
+    let mut world = build_world(&plan, Setup { is_tracing, ..Setup::seeded(seed) }, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
     stalls.iter_mut().for_each(|stalls| stalls.begin(&mut world));
     let mut buckets = Buckets::begin(seed, &mut work, &mut world);
@@ -117,8 +119,8 @@ fn play(seed: u64, is_tracing: bool, mut stalls: Option<&mut Stalls>) -> Outcome
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips(), upload }
 }
 
-fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
-    let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::seeded(seed) };
+fn build_world(plan: &Plan, setup: Setup, rng: &mut Rng) -> World {
+    let (seed, mut setup) = (setup.seed, Setup { owners: plan.owners, gateways: plan.gateways, ..setup });
     setup.buckets = Buckets::of(seed).relays;
     setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);

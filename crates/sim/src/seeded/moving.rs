@@ -11,7 +11,7 @@ use super::work::Work;
 use super::{Buckets, Plan, STEPS, build_world, pick, some};
 use crate::checks::PLAINTEXT;
 use crate::dice::Dice;
-use crate::{Dev, Fate, Message, World, ms};
+use crate::{Dev, Fate, Message, Setup, World, ms};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Moves {
@@ -43,7 +43,7 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     let rng = &mut dice.next("setup");
     let faults = some(rng, &[Kill, KillMidStep, ShutDown, PowerOff, Pause, Partition, Weather], 0.5);
     let plan = Plan { faults, liar: None, ..Plan::of(seed) };
-    let mut world = build_world(&plan, seed, is_tracing, rng);
+    let mut world = build_world(&plan, Setup { is_tracing, ..Setup::seeded(seed) }, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
     let mut buckets = Buckets::begin(seed, &mut work, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);

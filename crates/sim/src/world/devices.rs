@@ -77,17 +77,6 @@ impl World {
         device
     }
 
-    /// Starts a second device from a copy of this one's disk, as a restored backup would.
-    pub fn copy_device(&mut self, device: Dev) -> Dev {
-        let original = &self.handsets[device.0];
-        let disk = original.core.as_ref().map_or(&original.disk, |core| core.store()).clone();
-        let copy = self.add_handset(disk, original.id, original.boards.clone());
-        self.note(format_args!("FAULT {:?} is a copy of {:?}", copy, device));
-        self.checks.trims.may_lock_out = true;
-        self.start_device(copy);
-        copy
-    }
-
     /// Opens a store with this device's settings, outside the world.
     pub fn open_store_as(
         &mut self,
@@ -240,7 +229,12 @@ impl World {
         });
     }
 
-    fn add_handset(&mut self, disk: DeviceDisk, id: (UserId, DeviceId), boards: BTreeSet<BoardId>) -> Dev {
+    pub(super) fn add_handset(
+        &mut self,
+        disk: DeviceDisk,
+        id: (UserId, DeviceId),
+        boards: BTreeSet<BoardId>,
+    ) -> Dev {
         let (host, region) = (Host::default(), self.handsets.len() % RELAYS);
         self.handsets.push(Handset {
             host,

@@ -2,6 +2,7 @@
 
 mod app;
 mod attachments;
+mod backups;
 mod brief;
 mod buckets;
 mod cold_reads;
@@ -41,6 +42,7 @@ use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, Features, Federation, NodeId, RelayId, RelaySigner, SecretKey, Time};
 
 pub use self::app::{NamesBoard, nth_board};
+pub use self::backups::Backup;
 use self::devices::Handset;
 pub use self::devices::SimDevice;
 pub use self::line::{Traffic, time_for};

@@ -1,0 +1,116 @@
+//! A change that was refused alters no roster, and nor does a backup of one that has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_device::membership::Role;
+use tessellate_wire::{BoardId, GroupId, Map, UserId};
+
+use super::{Ask, Call, Harm, History};
+use crate::World;
+
+/// All that changes decide, as members show it at rest.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    Seat { group: GroupId, user: UserId, role: Role, is_owner: bool },
+    Purged(BoardId),
+    Ended(UserId),
+}
+
+pub(super) struct Rosters {
+    groups: Vec<GroupId>,
+    facts: BTreeSet<Fact>,
+}
+
+impl Rosters {
+    pub fn read(world: &mut World) -> Rosters {
+        let (mut groups, mut facts) = (Vec::new(), BTreeSet::new());
+        for group in world.checks.epochs.groups() {
+            let Some(&member) = world.members(group).first() else { continue };
+            let members = world.act(member, |core| core.with_membership(|it, host| it.members(host, group)));
+            let seat = |it: tessellate_device::membership::MemberInfo| Fact::Seat {
+                group,
+                user: it.user,
+                role: it.role,
+                is_owner: it.is_owner,
+            };
+            facts.extend(members.into_iter().map(seat));
+            let doomed = world.checks.doomed.range(group.boards()).copied();
+            facts.extend(doomed.filter(|board| world.device(member).is_purged(*board)).map(Fact::Purged));
+            groups.push(group);
+        }
+        let ended = world.devices().into_iter().filter(|it| world.device(*it).membership().has_ended());
+        facts.extend(ended.map(|device| Fact::Ended(world.user(device))));
+        Rosters { groups, facts }
+    }
+
+    pub fn roles_in(&self, of: GroupId) -> Map<UserId, Role> {
+        let role = |fact: &Fact| match *fact {
+            Fact::Seat { group, user, role, .. } if group == of => Some((user, role)),
+            _ => None,
+        };
+        self.facts.iter().filter_map(role).collect()
+    }
+}
+
+impl History {
+    /// Each user's place in the space is its first, or one that was asked for and not refused.
+    pub(super) fn check_refusals(&mut self, world: &mut World) {
+        let roles = Rosters::read(world).roles_in(self.space);
+        let users =
+            BTreeMap::from_iter(self.first_roles.keys().chain(roles.keys()).map(|it| (*it, roles.get(it))));
+        let wrong = users.into_iter().filter(|_| !roles.is_empty()).find_map(|(user, role)| {
+            let asks_for_it = |call: &&Call| {
+                !matches!(call.ask, Ask::Change(group, _) if group != self.space)
+                    && role.map_or(call.shuts_out() == Some(user), |role| call.grants(user) == Some(*role))
+            };
+            let calls = Vec::from_iter(self.calls.iter().filter(asks_for_it));
+            (role != self.first_roles.get(&user)
+                && calls.iter().all(|call| self.has_done_nothing(world, call)))
+            .then(|| format!("{user:?} has the role {role:?}, which only these asked for: {calls:?}"))
+        });
+        self.report(Harm::RefusedChangeTakesEffect, wrong);
+    }
+
+    /// A change of several groups is refused if it fails in one. A copy of a device may have had another outcome.
+    fn has_done_nothing(&self, world: &World, call: &Call) -> bool {
+        let has_followers = self.calls.iter().any(|call| matches!(call.ask, Ask::Detach(_, Some(_))));
+        let is_copy =
+            |other: &_| *other != call.device && world.device_id(*other) == world.device_id(call.device);
+        call.is_refused()
+            && !matches!(call.ask, Ask::Offboard { .. })
+            && !(has_followers && matches!(call.ask, Ask::Change(..)))
+            && !world.devices().iter().any(is_copy)
+    }
+
+    pub(super) fn check_backups(&mut self, world: &mut World) {
+        for (backup, waiting) in std::mem::take(&mut self.backups) {
+            let original = backup.of;
+            let still_waits = |change: &_| {
+                world
+                    .device(original)
+                    .membership()
+                    .change_info(*change)
+                    .is_some_and(|it| it.outcome.is_none())
+            };
+            if !world.devices().contains(&original) || waiting.iter().any(still_waits) {
+                continue;
+            }
+            let before = Rosters::read(world);
+            let copy = world.start_backup(backup);
+            self.come_to_rest(world);
+            let mut after = Rosters::read(world).facts;
+            // A detach that it begins again founds a group before it finds the board moved.
+            after.retain(|fact| !matches!(fact, Fact::Seat { group, .. } if !before.groups.contains(group)));
+            let (gone, new) =
+                (Vec::from_iter(before.facts.difference(&after)), after.difference(&before.facts));
+            let is_held = |call: &&Call| {
+                call.device == original && call.change.as_ref().is_some_and(|(id, _)| waiting.contains(id))
+            };
+            let held = Vec::from_iter(self.calls.iter().filter(is_held).map(|call| (&call.ask, call.end)));
+            let what = (after != before.facts).then(|| {
+                format!("{copy:?} holds {held:?}, and turns {gone:?} into {:?}", Vec::from_iter(new))
+            });
+            self.report(Harm::BackupRepeatsChange, what);
+        }
+    }
+}
