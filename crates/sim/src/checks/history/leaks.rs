@@ -41,8 +41,7 @@ impl History {
     /// The user may stay in the group to which a board has moved, and a user who is added again reads everything.
     fn shields(&self, removal: &Call, value: &Work, user: UserId) -> bool {
         let Some(End::Done(ended)) = removal.end else { return false };
-        let is_over =
-            |add: &Call| matches!(add.end, Some(End::Done(at) | End::Refused(at)) if at < removal.at);
+        let is_over = |add: &Call| add.has_ended_before(removal.at);
         removal.shuts_out() == Some(user)
             && removal.user != user
             && (removal.device == value.device && removal.at < value.made.0)

@@ -175,6 +175,10 @@ impl Call {
         }
     }
 
+    fn has_ended_before(&self, tick: Tick) -> bool {
+        matches!(self.end, Some(End::Done(at) | End::Refused(at)) if at < tick)
+    }
+
     fn is_refused(&self) -> bool {
         matches!(self.end, Some(End::Refused(_)))
     }

@@ -119,7 +119,10 @@ fn answer<T>(
     call: impl Fn(&mut SimDevice) -> Result<Option<T>, Error>,
 ) -> Option<T> {
     for _ in 0..600 {
-        if let Some(answer) = world.act(device, &call).ok()? {
+        let answer = world.act(device, &call);
+        if let Some(answer) =
+            answer.inspect_err(|why| world.note(format_args!("{device:?} FAILS {why}"))).ok()?
+        {
             return Some(answer);
         }
         world.run_for(ms(100));

@@ -30,7 +30,7 @@ enum Trouble {
     Any,
 }
 
-/// Plays the seed, and returns the first finding of each harm.
+/// Plays the seed, and returns what it finds.
 pub fn run_team_seed(seed: u64, is_tracing: bool) -> Vec<Finding> {
     let mut history = None;
     let panic = catch_unwind(AssertUnwindSafe(|| play(seed, is_tracing, &mut history))).err();
@@ -83,7 +83,7 @@ fn work_through(outage: Outage, team: &mut Team, history: &mut History, world: &
         team.step(history, world, &mut dice.next("work"));
         pause(history, world, 1_000, &mut dice.next("gap"));
     }
-    history.pass(world, History::SAVED_WITHIN + ms(1_000));
+    history.pass(world, History::SAVED_AT_THE_LATEST + ms(1_000));
     history.note_outage(false);
     outage.end(world, &stricken);
 }

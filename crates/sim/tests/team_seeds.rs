@@ -1,0 +1,103 @@
+//! Teams' histories. `tessellate-lab sim --teams` plays more, and excuses nothing.
+
+use rayon::prelude::*;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Ask, Dev, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
+use tessellate_wire::BoardId;
+
+/// Open bugs cause these, and each has a script below that is expected to fail.
+const OPEN: &[Harm] =
+    &[Harm::BackupRepeatsChange, Harm::LostVersion, Harm::LeakToRemovedUser, Harm::LateEdit];
+
+#[test]
+fn no_history_does_any_other_harm() {
+    let play = |seed| run_team_seed(seed, false).into_iter().map(move |finding| (seed, finding));
+    let findings = (0..48).into_par_iter().flat_map_iter(play);
+    assert_eq!(findings.filter(|(_, finding)| !OPEN.contains(&finding.harm)).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn a_history_replays_exactly() {
+    for seed in 0..3 {
+        assert_eq!(run_team_seed(seed, false), run_team_seed(seed, false), "seed {seed}");
+    }
+}
+
+/// An admin, two editors and an outsider, and a further board of their space.
+fn team() -> (World, History, [Dev; 4], BoardId) {
+    let mut world = World::new(1);
+    let users @ [ann, bob, cat, _] = world.add_users();
+    let space = world.group_of(ann, &[bob, cat]);
+    let (board, _) = world.act(ann, |core| core.create_board(space, PLAINTEXT)).unwrap();
+    [ann, bob, cat].into_iter().for_each(|member| world.open(member, board));
+    world.settle();
+    let history = History::begin(&mut world, space);
+    (world, history, users, board)
+}
+
+#[test]
+#[should_panic(expected = "LateEdit")]
+fn an_editor_finds_the_two_sound_relays_beyond_three_whose_disks_hang() {
+    let (mut world, mut history, [_, _, cat, _], board) = team();
+    let hung = [2, 3, 4].map(relay);
+    hung.into_iter().for_each(|relay| world.slow_disk(relay, ms(3_600_000)));
+    history.note_outage(true);
+    history.write(&mut world, cat, board);
+    history.pass(&mut world, History::SAVED_AT_THE_LATEST);
+    hung.into_iter().for_each(|relay| world.kill(relay));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "LeakToRemovedUser")]
+fn a_removal_shields_later_edits_although_its_admin_has_asked_to_leave() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    world.isolate(ann);
+    for change in [Change::Leave, Change::Remove { user: world.user(bob) }] {
+        assert!(history.ask(&mut world, ann, Ask::Change(board.group, change)));
+    }
+    history.write(&mut world, ann, board);
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "BackupRepeatsChange")]
+fn a_backups_removal_from_the_space_spares_one_who_has_since_become_a_guest() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    let user = world.user(bob);
+    world.isolate(ann);
+    history.ask(&mut world, ann, Ask::Change(board.group, Change::Remove { user }));
+    history.back_up(&mut world, ann);
+    history.ask(&mut world, bob, Ask::Change(board.group, Change::Leave));
+    history.pass(&mut world, ms(5_000));
+    world.heal();
+    history.pass(&mut world, ms(5_000));
+    history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
+    history.pass(&mut world, ms(15_000));
+    let own = world.device(ann).moved_to(board).unwrap();
+    history.ask(&mut world, ann, Ask::Change(own, Change::Add { users: vec![user], role: Role::Editor }));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "LostVersion")]
+fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the_detach() {
+    let (mut world, mut history, [ann, bob, cat, _], board) = team();
+    let (space, [author, user]) = (board.group, [bob, cat].map(|device| world.user(device)));
+    history.ask(&mut world, ann, Ask::Change(space, Change::SetRole { user, role: Role::Admin }));
+    history.ask(&mut world, ann, Ask::Change(space, Change::SetRole { user: author, role: Role::Admin }));
+    history.save_version(&mut world, bob, board);
+    history.pass(&mut world, ms(5_000));
+    history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
+    world.run_until("the new group has members", |world| {
+        let groups = Vec::from_iter(world.device(ann).membership().groups().map(|info| info.group));
+        let members = |group| world.act(ann, |core| core.with_membership(|it, host| it.members(host, group)));
+        groups.into_iter().map(members).filter(|members| members.len() == 3).count() == 2
+    });
+    world.isolate(ann);
+    for change in [Change::Remove { user }, Change::Add { users: vec![user], role: Role::Admin }] {
+        history.ask(&mut world, bob, Ask::Change(space, change));
+    }
+    history.pass(&mut world, ms(10_000));
+    history.assert_sound(&mut world);
+}
