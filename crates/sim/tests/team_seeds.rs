@@ -30,7 +30,7 @@ fn team() -> (World, History, [Dev; 4], BoardId) {
     let space = world.group_of(ann, &[bob, cat]);
     let (board, _) = world.act(ann, |core| core.create_board(space, PLAINTEXT)).unwrap();
     [ann, bob, cat].into_iter().for_each(|member| world.open(member, board));
-    world.settle();
+    world.run_for(ms(3_000));
     let history = History::begin(&mut world, space);
     (world, history, users, board)
 }
@@ -61,30 +61,10 @@ fn a_removal_shields_later_edits_although_its_admin_has_asked_to_leave() {
 }
 
 #[test]
-#[should_panic(expected = "BackupRepeatsChange")]
-fn a_backups_removal_from_the_space_spares_one_who_has_since_become_a_guest() {
-    let (mut world, mut history, [ann, bob, ..], board) = team();
-    let user = world.user(bob);
-    world.isolate(ann);
-    history.ask(&mut world, ann, Ask::Change(board.group, Change::Remove { user }));
-    history.back_up(&mut world, ann);
-    history.ask(&mut world, bob, Ask::Change(board.group, Change::Leave));
-    history.pass(&mut world, ms(5_000));
-    world.heal();
-    history.pass(&mut world, ms(5_000));
-    history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
-    history.pass(&mut world, ms(15_000));
-    let own = world.device(ann).moved_to(board).unwrap();
-    history.ask(&mut world, ann, Ask::Change(own, Change::Add { users: vec![user], role: Role::Editor }));
-    history.assert_sound(&mut world);
-}
-
-#[test]
 #[should_panic(expected = "LostVersion")]
 fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the_detach() {
     let (mut world, mut history, [ann, bob, cat, _], board) = team();
     let (space, [author, user]) = (board.group, [bob, cat].map(|device| world.user(device)));
-    history.ask(&mut world, ann, Ask::Change(space, Change::SetRole { user, role: Role::Admin }));
     history.ask(&mut world, ann, Ask::Change(space, Change::SetRole { user: author, role: Role::Admin }));
     history.save_version(&mut world, bob, board);
     history.pass(&mut world, ms(5_000));
@@ -95,9 +75,21 @@ fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the
         groups.into_iter().map(members).filter(|members| members.len() == 3).count() == 2
     });
     world.isolate(ann);
-    for change in [Change::Remove { user }, Change::Add { users: vec![user], role: Role::Admin }] {
+    for change in [Change::Remove { user }, Change::Add { users: vec![user], role: Role::Editor }] {
         history.ask(&mut world, bob, Ask::Change(space, change));
     }
     history.pass(&mut world, ms(10_000));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "BackupRepeatsChange")]
+fn a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_became_the_owner() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    let [owner, user] = [ann, bob].map(|device| world.user(device));
+    history.ask(&mut world, ann, Ask::Offboard { user, successor: None });
+    history.back_up(&mut world, ann);
+    history.pass(&mut world, ms(5_000));
+    history.ask(&mut world, ann, Ask::Change(board.group, Change::SetOwner { user: owner }));
     history.assert_sound(&mut world);
 }

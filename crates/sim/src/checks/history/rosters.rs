@@ -76,10 +76,11 @@ impl History {
         let has_followers = self.calls.iter().any(|call| matches!(call.ask, Ask::Detach(_, Some(_))));
         let is_copy =
             |other: &_| *other != call.device && world.device_id(*other) == world.device_id(call.device);
-        call.is_refused()
-            && !matches!(call.ask, Ask::Offboard { .. })
-            && !(has_followers && matches!(call.ask, Ask::Change(..)))
-            && !world.devices().iter().any(is_copy)
+        let has_parts = match call.ask {
+            Ask::Change(..) => has_followers,
+            _ => matches!(call.ask, Ask::Offboard { .. }),
+        };
+        call.is_refused() && !has_parts && !world.devices().iter().any(is_copy)
     }
 
     pub(super) fn check_backups(&mut self, world: &mut World) {

@@ -1,0 +1,42 @@
+# A simulator that finds the testers' bugs
+
+## The problem
+
+Release 0.8 passed its seeds, and model testers then showed about 75 bugs in two hours. A model's review gave three reasons.
+The seeds had no owners, offboarding, detaching, purging, versions or deleted accounts. Each of those had a small loop of its own, so they hardly met.
+A copy of a device was started at once, so it was never stale. And some checks read the device's messages, and had learnt its excuses: the check of a remover's edits counted roll calls just as the code did.
+
+## Options
+
+- **Add the operations to the usual seeds' tasks.** Their last steps need a founder who stays an admin, and a third of them run without the feature `teams`. An offboarding or a deleted account breaks that. It would also have given every seed a new course while six fixes were being judged by them. Not built.
+- **A second kind of seed,** which shares the plan, the world, the faults and every check that panics, and has its own tasks. Chosen. Its cost is that these operations do not yet meet liars, thieves, invite links or narrow lines.
+
+The new checks report findings and do not panic, so that one seed can show several harms and an open bug hides no other.
+
+## What it finds in 0.8
+
+These are seeds 0 to 299, with the simulator of the commit "Play teams' histories in the simulator" on the product's logic of e94c237c. No seed was chosen, and no task was written for one tester's case, except as the next section says. 71 of the 300 fail.
+
+| Harm | Seeds | Examples | The testers' kind |
+|---|---|---|---|
+| A saved version is lost | 11 | 90, 148, 200, 213 | A detach closes it to its author, or leaves it behind. |
+| A saved value or file is lost | 22 | 4, 5, 18, 109 | A purge overtakes the same device's detach. |
+| | | 29, 128, 132, 263 | A detach that is given up deletes its group. |
+| A backup repeats a change | 11 | 23, 24, 30, 66, 86, 131 | An offboarding removes a rehired user. |
+| | | 205 | It holds an account's deletion. |
+| A refused change takes effect | 9 | 93, 115, 116 | A refused owner becomes an admin. |
+| A removed user reads its remover's edit | 7 | 49, 58, 73, 92 | |
+| A newcomer gets deleted text | 2 | 240, 247 | In both, the deleter loses its seat just before the add. |
+| An edit waits for a majority | 16 | 75, 79, 86, 113, 242 | Hung disks in 14, a lost cell in one, and frozen relays in one. |
+| The run never comes to rest | 3 | 83, 172, 287 | In two, a saved edit never reaches the detached board. |
+
+The kinds were matched by the findings' text and the calls in the traces, and not by undoing each fix. Once the first fixes for detaching, accounts and shares had landed, the same seeds lost no value or file, leaked nothing to a newcomer, and let no refused change take effect.
+
+A seed takes about a second of processor time in a debug build.
+
+## Wrong guesses
+
+- The first 450 runs showed no leak to a newcomer. Outsiders were named by some call within the first steps, before anything had been deleted, and they read only at the end, when a later snapshot had hidden the leak. Now strangers are named one by one and read at once, and one task replaces a user by a stranger. It is still the rarest finding.
+- Four "lost versions" were on a moved board that had become read-only for their author, which lists no versions then. The check now looks on the new board.
+- The check of owners panicked when an owner deleted its account, or left a space whose detached board it also owned. No seed had done either before.
+- Five seconds for every edit was too strict for a remover, which waits 6 s on purpose to see whether a majority answers. It gets 10 s, and the table above was made with 5.
