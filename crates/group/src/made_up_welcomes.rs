@@ -33,11 +33,16 @@ fn commit(member: &mut Member, keyring: &Keyring, action: Action, rng: &mut Rng)
 
 /// The forger seats the victim in a group of its own, and gives that the real group's id and public history.
 fn scene() -> Scene {
+    scene_under(RULES_VERSION)
+}
+
+fn scene_under(rules: u16) -> Scene {
     let mut rng = Rng::seed_from_u64(1);
     let [founder, mut victim, forger] =
         [(); 3].map(|()| Identity::derive(&SecretKey::generate(&mut rng), PackageKind::LastResort));
     let seat_victim = add(&victim.0, victim.1.last_resort());
-    let (_, genesis) = Member::create(&founder.0, vec![seat_victim.clone()], 0, &mut rng).unwrap();
+    let (_, genesis) =
+        Member::create_under(rules, &founder.0, vec![seat_victim.clone()], 0, &mut rng).unwrap();
     let mut member = Member::join(&victim.0, &mut victim.1, &genesis).unwrap();
     let rotation = member.update_key(&mut rng).unwrap();
     let last = commit(&mut member, &victim.1, rotation, &mut rng);
@@ -53,6 +58,7 @@ fn scene() -> Scene {
     let welcome: Welcome = decode(forged.welcome.as_ref().unwrap()).unwrap();
     let mut roster: Roster = decode(&welcome.roster).unwrap();
     roster.history = Bookmark::default().digest_with(&history);
+    roster.take_founding_from(member.roster());
     let welcome = Welcome { roster: encode(&roster).into(), history, ..welcome };
     (forged.header.group, forged.header.roster) = (genesis.group(), part_hash(&welcome.roster));
     forged.welcome = Some(encode(&welcome).into());
@@ -129,10 +135,29 @@ fn a_link_recognises_only_its_own_group() {
     assert!(!InviteLink::create(link.group, Role::Editor, None, &mut rng).0.is_bound());
 }
 
+fn assert_first_welcome_gets_nothing(rules: u16) {
+    let Scene { mut victim, forgers_key, forged, .. } = scene_under(rules);
+    let joined = Member::join(&victim.0, &mut victim.1, &forged).unwrap();
+    assert!(joined.key(2) != Some(forgers_key), "it would seal under their key");
+    let again = joined.join_again(&mut victim.1, &forged).unwrap();
+    assert!(again.is_on_probation(), "a second Welcome ends its probation");
+}
+
+#[test]
+fn nor_does_a_made_up_first_welcome_without_a_link() {
+    assert_first_welcome_gets_nothing(RULES_VERSION);
+}
+
+/// A known issue: such a group's id binds nothing that a newcomer can check.
 #[test]
 #[should_panic(expected = "it would seal under their key")]
-fn nor_does_a_made_up_first_welcome_without_a_link() {
-    let Scene { mut victim, forgers_key, forged, .. } = scene();
-    let joined = Member::join(&victim.0, &mut victim.1, &forged);
-    assert!(!joined.is_ok_and(|member| member.key(2) == Some(forgers_key)), "it would seal under their key");
+fn nor_does_one_to_a_group_that_an_earlier_release_founded() {
+    assert_first_welcome_gets_nothing(6);
+}
+
+#[test]
+fn a_first_welcome_with_the_forgers_own_history_is_refused() {
+    let Scene { mut rng, mut victim, member, .. } = scene();
+    let forged = EpochValue::made_up(member.roster().group(), victim.1.last_resort(), &mut rng).unwrap();
+    assert!(Member::join(&victim.0, &mut victim.1, &forged).is_err());
 }

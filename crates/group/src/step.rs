@@ -36,7 +36,8 @@ impl Step {
             return Err(Error::WrongEpoch { expected: before.next_epoch(), got: header.epoch });
         }
         value.check()?;
-        let follows = header.group == before.group() && header.previous == before.fingerprint();
+        let follows = header.group == EpochHeader::group_after(before, header.rules, header.key)
+            && header.previous == before.fingerprint();
         require(follows, "the value follows another epoch")?;
         let mut body = Body::from_bytes(&value.body)?;
         require(header.is_reset == matches!(body.basis, Basis::Reset { .. }), "the header misnames a reset")?;

@@ -32,7 +32,7 @@ pub struct EpochValue {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochHeader {
     pub rules: u16,
-    /// Zero in epoch 0. Use [`EpochValue::group`].
+    /// In epoch 0 it is [`EpochHeader::group_after`]'s stand-in. Use [`EpochValue::group`].
     pub(crate) group: GroupId,
     pub epoch: u64,
     /// The hash of the value before.
@@ -115,6 +115,13 @@ impl Welcome {
     }
 }
 
+impl EpochHeader {
+    /// What the header after `before` has for its group. Epoch 0 has zero, or from version 7 on its key's hash.
+    pub(crate) fn group_after(before: &Roster, rules: u16, key: Hash) -> GroupId {
+        if before.next_epoch() == 0 && rules >= 7 { GroupId(key.0) } else { before.group() }
+    }
+}
+
 impl Signable for EpochHeader {
     const PURPOSE: &'static str = "tessellate epoch";
 }
@@ -123,6 +130,10 @@ impl EpochValue {
     /// What votes name. It covers the body and the Welcome once [`EpochValue::check`] has passed.
     pub fn hash(&self) -> Hash {
         Value::hash_of(&self.signed_header(), &self.header.body)
+    }
+
+    pub(crate) fn plain_hash(&self) -> Hash {
+        Value::plain_hash_of(&self.signed_header(), &self.header.body)
     }
 
     pub fn group(&self) -> GroupId {
@@ -205,6 +216,12 @@ impl EpochValue {
         )?;
         roster.purged_boards(&self.chapters)?;
         roster.settle(self);
+        let first = welcome.history.hashes.first().zip(roster.seventh().and_then(|it| it.founding));
+        let bound = first.map(|(key, founding)| GroupId::bound(*key, founding));
+        require(
+            !roster.group().is_bound() || bound == Some(roster.group()),
+            "the Welcome has another first key",
+        )?;
         Ok((welcome, roster))
     }
 

@@ -87,7 +87,9 @@ impl Member {
                 (Mls::Public(Box::new(public)), None)
             }
         };
-        Ok(Member::new(identity, roster, mls, Keys::new(welcome.history, key)))
+        let member = Member::new(identity, roster, mls, Keys::new(welcome.history, key));
+        let is_unproven = member.roster.group().is_bound() && member.keys.get(0).is_none();
+        Ok(Member { proven_through: is_unproven.then_some(0), ..member })
     }
 
     /// From the certified epoch 0 of a group that a copy of this device created. No Welcome seats a founder.

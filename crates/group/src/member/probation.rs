@@ -3,6 +3,7 @@
 //! All of a Welcome can be made from public parts, except a member's signature and a link to one of the group's keys. So a device
 //! that skips epochs is *on probation* until links lead from the newest key to the last one that it held. It follows
 //! the roster and asks to rejoin, but uses no later key, and makes no link to an earlier one.
+//! A newcomer is on probation until they lead to the first key, if the group's id is bound to that.
 
 use super::{Member, Status};
 use crate::history::Keys;
@@ -30,7 +31,9 @@ impl Member {
             _ => committer.is_some() && (0..last).any(reaches),
         };
         let last = earlier.last_key().map(|(epoch, _)| epoch);
-        self.proven_through = last.filter(|last| !reaches(*last) && !is_vouched(*last));
+        if let Some(last) = last {
+            self.proven_through = (!reaches(last) && !is_vouched(last)).then_some(last);
+        }
         // Only in the same history does a key with the right hash prove anything later.
         if self.is_on_probation()
             && !self.keys.history().begins_with(earlier.roster.next_epoch(), earlier.roster.history)

@@ -236,7 +236,7 @@ impl Member {
         let body = Body { basis, intents, commit: commit.message, secrets, chapter }.to_bytes();
         let header = EpochHeader {
             rules,
-            group: self.roster.group(),
+            group: EpochHeader::group_after(&self.roster, rules, key.hash()),
             epoch: self.roster.next_epoch(),
             previous: self.roster.fingerprint(),
             committer,

@@ -405,6 +405,16 @@ impl Roster {
     pub(crate) fn settle(&mut self, value: &EpochValue) {
         self.group = value.group();
         self.fingerprint = value.hash();
+        if let Some(seventh) = self.standing.seventh.as_mut().filter(|_| value.header.epoch == 0) {
+            seventh.founding = Some(value.plain_hash());
+        }
+    }
+
+    /// As a forger would.
+    #[cfg(test)]
+    pub(crate) fn take_founding_from(&mut self, real: &Roster) {
+        let founding = real.seventh().and_then(|it| it.founding);
+        self.standing.seventh.iter_mut().for_each(|seventh| seventh.founding = founding);
     }
 
     pub(crate) fn bookmark(&self) -> Bookmark {

@@ -15,6 +15,7 @@
 //!                         <-  Epochs (with certificate)                  to every subscriber
 //! ```
 
+mod founding;
 mod paxos;
 mod peer;
 
@@ -213,6 +214,12 @@ impl Value {
     }
 
     pub fn hash_of(header: &[u8], body: &Hash) -> Hash {
+        let plain = Value::plain_hash_of(header, body);
+        founding::first_key_in(header).map_or(plain, |key| Hash(GroupId::bound(key, plain).0))
+    }
+
+    /// It differs from the hash only for the epoch 0 of a [bound](GroupId::bound) id.
+    pub fn plain_hash_of(header: &[u8], body: &Hash) -> Hash {
         Hash::of_parts(&[b"tessellate epoch", &body.0, header])
     }
 
