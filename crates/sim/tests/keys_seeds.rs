@@ -167,6 +167,17 @@ impl Life {
         is_committed
     }
 
+    /// A backup shares no board that it cannot read. If that holds the change up, the first admin gives it its key.
+    fn help_to_share(&mut self, device: Dev, change: ChangeId) {
+        let (world, key) = (&mut self.world, &self.users[0].key);
+        if !world.run_within(Duration::from_secs(20), |world| world.outcome(device, change).is_some()) {
+            assert!(world.device(device).membership().lacks_keys(self.group), "{device:?} waits for no key");
+            world
+                .act(device, |core| core.with_membership(|groups, host| groups.resume_recovery(host, key)))
+                .unwrap();
+        }
+    }
+
     fn edit(&mut self, user: usize, key: String) {
         self.call(user, "edit", |life, device| {
             if life.role_at(device) >= Some(Role::Editor) {
@@ -370,6 +381,7 @@ impl Life {
         };
         self.call(0, "change a member", |life, device| {
             if let Ok(change) = life.world.try_change(device, life.group, change) {
+                life.help_to_share(device, change);
                 assert!(life.check_outcome(device, change, roles) || !is_possible, "{change:?} was refused");
             }
         });
@@ -383,6 +395,7 @@ impl Life {
                 core.with_membership(|groups, host| groups.create_invite(host, group, role, valid_for))
             });
             if let Ok((link, change)) = made {
+                life.help_to_share(device, change);
                 assert!(life.check_outcome(device, change, life.roles.clone()));
                 life.links.push((link, role));
             }
