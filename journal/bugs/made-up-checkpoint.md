@@ -62,9 +62,9 @@ The holder's own first Welcome must lead to that key, or agree with the link's s
 
 `crates/sim/tests/membership/made_up_welcomes.rs` has the honest cases, and three relays' forgery for a link's holder. The forgeries for a known group are still played only in the group crate.
 
-## What is left
+## First Welcomes in 0.8
 
-A device that is added, linked or recovered has nothing to check its first Welcome by, and nor has one that has cleared the group. It has no old keys to lose, but seals new work under the relays' key. `nor_does_a_made_up_first_welcome_without_a_link` is expected to fail.
+A device that was added, linked or recovered had nothing to check its first Welcome by, and nor has one that has cleared the group. It has no old keys to lose, but seals new work under the relays' key.
 If it commits there, its signature passes with members that know its seat, on a Welcome that gives them no key. That has no test of its own.
 Relays can also get there before a link does, by inviting the device first.
 
@@ -76,3 +76,24 @@ Relays can also get there before a link does, by inviting the device first.
 | The device checks every leaf's credential against its user's directory | The forger could then no longer pose as a member's device, and would show as a stranger. It costs a lookup for each user, and a forger can still pose as a link's seat. |
 
 The third is the one to build, with the fourth for users who learn of a group only from its invitation.
+
+## Binding a group's id
+
+Release 0.9 builds the third. Under version 7 the header of epoch 0 has its key's hash where later ones name the group. The id is 26 bytes of a hash of that with the value's plain hash, and a mark of 6 bytes. The roster keeps the plain hash, so a newcomer can check the first key of a Welcome's history against the id.
+It is then on probation until key links lead to that key, which relays never had. Epoch 0 is still voted on by its id, since the binding is part of how such a value is hashed, and so consensus did not change.
+
+| Not chosen | Why |
+|---|---|
+| Part of the id for the value, and part for the key | It needs nothing in the roster. But beside the mark, either a founder could find two first epochs with one id, or a forger a second key. |
+| Founders try values until the plain hash has a mark | A mark that is cheap to find is on some of 1.5 million old ids by chance. |
+| Refuse a Welcome whose links do not reach the first key | A reset can break the chain for a while, and the Welcome never changes. |
+
+**Cost.** 33 bytes in each roster, and reading three fields of each header that is hashed. A newcomer whose first Welcome is unusable can no longer reset its way in. It waits for a member that has an earlier key.
+
+**Tests.** `nor_does_a_made_up_first_welcome_without_a_link` and `a_first_welcome_with_the_forgers_own_history_is_refused`.
+
+## What is left
+
+- A group that an earlier release founded, or one that was founded before `amendments` was on, has an id that binds nothing. `nor_does_one_to_a_group_that_an_earlier_release_founded` is expected to fail.
+- Relays can invite a device to a new group of their own, as any user can, and list real users in it. The fourth option above is not built.
+- Any past member has the first key, and can help three relays.
