@@ -77,6 +77,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Presenting a snapshot, so that secrecy fails closed](presenting-snapshots.md)
 - [What a version holds, and what ends it](what-a-version-holds.md)
 - [Holding a link's guests](holding-a-links-guests.md)
+- [What a share cannot hide](what-a-share-cannot-hide.md)
 - [Embargoes: an add that waits for no snapshot](embargoes.md)
 - [Proposing without promises](early-proposals.md)
 - [Ten thousand seats](ten-thousand-seats.md)

@@ -308,6 +308,11 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Deleted content
 
+- [A successor read what the leaver had deleted](successor-reads-what-the-leaver-deleted.md)
+- [A restored admin shared a board that it could not read](restored-admin-shares-an-unread-board.md)
+- [A repeated add, and a join, succeeded under an embargo](repeated-add-ends-under-embargo.md)
+- **Partly open:** [A returning device sent deleted text to a newcomer](returning-device-republishes-deleted-text.md)
+- [A fast clock put off a renewal](fast-clock-puts-off-a-renewal.md)
 - [A newcomer got deleted text in seed 560001371](newcomer-gets-deleted-text-in-a-seed.md)
 - [An add waited for good in a full group, and a later leave behind it](add-waits-in-a-full-group.md)
 - [A restored backup shared the text that its device had deleted since](backup-shares-its-own-deleted-text.md)
@@ -340,6 +345,9 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Removal, revocation and consensus
 
+- [A replaced key and a deleted account's devices read the caller's later work](replaced-key-reads-later-work.md)
+- [A remover took lost connections for a lost majority](lost-connections-passed-for-no-majority.md)
+- [A power cut made a device forget a removal](power-cut-forgets-a-removal.md)
 - [A relay that held a revocation could assent to the device's seat](blind-assent-seats-a-revoked-device.md)
 - [A reboot hid a dropped voter, and gathering forked a group](reboot-hides-a-dropped-voter.md)
 - [A revocation was called refused, and held](refused-revocation-holds.md)
@@ -791,7 +799,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A deleted account's devices still write](ended-account-still-writes.md)
 - [A user who was alone in a group could not delete its account](lone-founder-cannot-end.md)
 - [A repeated purge erased a board that had been brought back](repeated-purge-erases-a-returned-board.md)
-- **Open for first Welcomes:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
+- **Open for older groups:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
 - [Questions to a witness read a large row without limit](witnesses-reread-snapshots.md)
