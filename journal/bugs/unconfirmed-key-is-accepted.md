@@ -24,4 +24,5 @@ It also took one just after `open()`. The call now waits for the directory if th
 
 **Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that never took over is refused just after open()" and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.
 
-**Open.** The app refuses such a key only at its second step, after it has shown a new one. We had `nextRecoveryKey` ask the directory too, and undid that: a model tester found that a device which was cut off or behind then refused the current key, 7 times of 7, and the app told its user to go back to the old one. The directory counts as read if it has been read once. The other calls that judge a key were not tried that way. `such a key gets no successor` is expected to fail.
+**In the app,** such a key was refused only at the second step, after a new one had been shown. We had `nextRecoveryKey` ask the directory too, and undid that: a model tester found that a device which was cut off or behind then refused the current key, 7 times of 7, and the app told its user to go back to the old one. The directory counts as read if it has been read once. 
+`nextRecoveryKey` now takes a key that the device knows at once, and turns any other down only after a lookup that began with the call. A device that is cut off waits. `such a key gets no successor` shows it.

@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs';
 import { after, afterEach, test } from 'node:test';
 
 import { Person } from './support/person.js';
-import { arrive, button, confirm, goHome, row } from './support/screens.js';
+import { arrive, button, confirm, goHome, newBrowser, row, signIn } from './support/screens.js';
 import { World, eventually } from './support/world.js';
 
 const world = await World.start();
@@ -234,6 +234,34 @@ test('members see the owner, whom no admin can remove, and who brings a deleted 
   await company.click('Close');
   await open(company, 'Plan');
   await company.seesNotes('Ship it again');
+});
+
+test('a space says why its last admin cannot go, that its owner leaves none, and that a browser was revoked', async () => {
+  const ada = await design();
+  const company = await invite(ada, 'Company', 'Can view');
+  await ada.click('Share');
+  await ada.page.getByText('Choose an owner').click();
+  const option = ada.page.getByRole('option', { name: /^Company/ });
+  await ada.page.getByLabel('New owner').selectOption(await option.getAttribute('value'));
+  await confirm(ada.page, 'Make owner');
+  await company.sees('Owned by you');
+  await confirm(ada.page, 'Leave');
+  await ada.sees(/^A space needs an admin who is not its owner/);
+  await company.click('Share');
+  await company.click('Leave');
+  await company.sees('Leave the space with no owner?');
+
+  await ada.click('Close');
+  await goHome(ada);
+  await ada.click('Your devices');
+  await ada.click('Add a device');
+  const { page: phone } = await newBrowser(world);
+  await signIn(phone, 'Ada', await ada.page.getByLabel('Device code').inputValue());
+  await phone.locator('article', { hasText: 'Design' }).getByRole('link').click();
+  await phone.getByRole('heading', { name: 'Boards', exact: true }).waitFor();
+  await row(ada.page, 'Unused device code').waitFor({ state: 'detached' });
+  await confirm(ada.page, 'Revoke');
+  await phone.getByText(/^This browser was revoked\./).waitFor();
 });
 
 test('a board that is shared alone lets in a guest and no further, and a colleague’s offline edit follows it', async () => {

@@ -190,7 +190,7 @@ test('a key that never took over is refused just after open()', async () => {
   assert.match(printed.join(), /not the user's current one/);
 });
 
-test('such a key gets no successor', { todo: 'a known issue' }, async () => {
+test('such a key gets no successor', async () => {
   const printed = await output(`
     const client = await open('no-successor');
     await client.published();

@@ -5,7 +5,7 @@ import { after, test } from 'node:test';
 
 import type { Page } from 'playwright-core';
 
-import { arrive, button, confirm, newBrowser, row, signIn } from './support/screens.js';
+import { arrive, button, confirm, newBrowser, row, signIn, withThreeRelaysDown } from './support/screens.js';
 import { World } from './support/world.js';
 
 const world = await World.start();
@@ -159,7 +159,7 @@ test('a recovery key that has opened all it can is not asked for again', async (
   assert.equal(await page.getByLabel('Recovery key again').count(), 0);
 });
 
-test('a passkey and its link sign a user in once the browser’s data is gone', async () => {
+test('a passkey and its link sign a user in once the browser’s data is gone, also at a second try', async () => {
   const { page } = await newBrowser(world);
   const site = page.url().replace('127.0.0.1', 'localhost');
   const session = await page.context().newCDPSession(page);
@@ -185,10 +185,23 @@ test('a passkey and its link sign a user in once the browser’s data is gone', 
   await button(page, 'New board').click();
   await isSaved(page);
 
-  await page.goto('about:blank');
-  await session.send('Storage.clearDataForOrigin', { origin: new URL(site).origin, storageTypes: 'all' });
-  await page.goto(link);
-  await page.getByLabel('Your name').fill('Jo');
-  await button(page, 'Sign in with your passkey').click();
+  const signInAgain = async () => {
+    await page.goto('about:blank');
+    await page.goto(link);
+    await page.getByLabel('Your name').fill('Jo');
+    await button(page, 'Sign in with your passkey').click();
+    await page.getByRole('heading', { name: 'Your boards' }).waitFor();
+  };
+  const clear = async () => {
+    await page.goto('about:blank');
+    await session.send('Storage.clearDataForOrigin', { origin: new URL(site).origin, storageTypes: 'all' });
+  };
+  await clear();
+  await signInAgain();
+  await sees(page, 'Board of Jo');
+
+  await clear();
+  await withThreeRelaysDown(world, () => signInAgain().then(async () => void (await page.goto('about:blank'))));
+  await signInAgain();
   await sees(page, 'Board of Jo');
 });

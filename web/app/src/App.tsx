@@ -29,6 +29,9 @@ export function App({
   const [hash, heldHash] = [useHash(), unstored && `#/board/${unstored}`];
   const [, screen, argument = '', kind] = (heldHash ?? hash).split('/');
   const stopped = useStopped(session?.client);
+  const [triedLink, setTriedLink] = useState<string>();
+  const signInLink = screen === 'sign-in' ? argument : undefined;
+  useUnfinishedSignIn(signInLink && signInLink !== triedLink ? session : undefined, setSession);
   useKeptJoins(session, screen === 'join' ? argument : '');
   if (!session || stopped) {
     const wasCleared = stopped ? stopped.code !== 'signed-out' : resumed === 'cleared';
@@ -36,9 +39,12 @@ export function App({
       <Welcome
         federation={federation}
         isInvited={screen === 'join'}
-        signInLink={screen === 'sign-in' ? argument : undefined}
+        signInLink={signInLink}
         wasCleared={wasCleared}
-        onStart={setSession}
+        onStart={(started) => {
+ setTriedLink(signInLink);
+ setSession(started);
+ }}
       />
     );
   }
@@ -80,6 +86,18 @@ export function Failure({ error }: { error: unknown }) {
       </button>
     </Notice>
   );
+}
+
+/** A passkey's link asks for the passkey again if this browser's sign-in was cut short. */
+function useUnfinishedSignIn(session: Session | undefined, setSession: (none: undefined) => void) {
+  useEffect(() => {
+    const end = async ({ client }: Session) => {
+      if ((await client.recovery()) !== 'needs-key') return;
+      setSession(undefined);
+      await client.close();
+    };
+    if (session) end(session).catch(console.warn);
+  }, [session, setSession]);
 }
 
 const NO_CLIENT = { on() {}, off() {} };

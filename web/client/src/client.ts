@@ -3,7 +3,7 @@ import { ObservableV2 } from 'lib0/observable';
 import { check, ownSecret, withOwnKey, withOwnSecret } from './arguments.js';
 import { Board } from './board.js';
 import { erase } from './erase.js';
-import { type ErrorCode, TessellateError, errorOf, messageOf } from './errors.js';
+import { type ErrorCode, TessellateError, VACANT, errorOf, messageOf } from './errors.js';
 import { runJob } from './job.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
@@ -79,11 +79,20 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   private onFailure: ((error: Error) => void) | undefined;
 
   /** Resumes the device in this browser or folder, or sets one up. It does not wait for the network. */
-  static open(options: Options): Promise<Tessellate> {
+  static async open(options: Options): Promise<Tessellate> {
+    check.options({ options });
+    check.text({ federation: options.federation });
+    check.token({}, { token: options.token });
+    const own = withOwnSecret(withOwnKey(options));
+    return Tessellate.start(own).catch(async (error: unknown) => {
+      if (!(error instanceof TessellateError && error.message === VACANT)) throw error;
+      await erase(locate(own));
+      return Tessellate.start(own);
+    });
+  }
+
+  private static start(options: Options): Promise<Tessellate> {
     return new Promise((resolve, reject) => {
-      check.options({ options });
-      check.text({ federation: options.federation });
-      check.token({}, { token: options.token });
       let client: Tessellate | undefined;
       const receive = (news: News) => {
         if (client) {
@@ -94,7 +103,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
           void tab.close().then(() => reject(errorOf(news)));
         }
       };
-      const tab = new Tab(withOwnSecret(withOwnKey(options)), receive, (error) =>
+      const tab = new Tab(options, receive, (error) =>
         client ? client.stop(error) : reject(error),
       );
     });
@@ -260,8 +269,9 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /**
-   * Leaves every group, deletes those that have no other member, and ends the user for good. It rejects with
-   * `last-admin`, and changes nothing, if other members would be left without one. Afterwards every device is revoked.
+   * Ends the user for good, leaves every group, and deletes those that have no other member. It rejects, and changes
+   * nothing, with `last-admin` if other members would be left without one, and with `unsaved` while a disconnected
+   * provider holds edits. Afterwards every device is revoked.
    */
   async deleteAccount(recoveryKey: string): Promise<void> {
     check.text({ recoveryKey });
@@ -270,7 +280,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   /**
    * The recovery key wrapped under a secret, as text that the app's server can keep for {@link Options.signIn}.
-   * Pass the key once {@link recoveryKey} no longer has it.
+   * Pass the key once {@link recoveryKey} no longer has it. Unless the user is new, it waits until relays have shown
+   * that the key has not been replaced.
    */
   async wrapRecoveryKey(secret: VaultSecret, key = this.recoveryKey): Promise<string> {
     const bytes = ownSecret(secret);
@@ -354,6 +365,9 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   private receive(news: News): void {
     if ('boards' in news) {
+      const isJoining = ({ access }: BoardInfo) => access === 'joining';
+      const waiting = new Set(this.boards.filter(isJoining).map(({ id }) => id));
+      if (news.boards.some((board) => isJoining(board) && !waiting.has(board.id))) this.offerVault();
       // Both are set first, so that no listener sees a change end without its effect.
       ({ boards: this.boards, changes: this.changes } = news);
       this.emit('boards', [this.boards]);
@@ -388,9 +402,15 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   private greetHost(): void {
     void this.offerToken();
     for (const id of this.spaces.keys()) this.followList(id);
-    const { linkCode, recoveryKey, signIn } = this.tab.options;
+    const { linkCode, recoveryKey } = this.tab.options;
     // It fails if the key has been replaced, which the device's standing reports if it matters.
     if (recoveryKey && !linkCode) this.resumeRecovery(recoveryKey).catch(() => undefined);
+    this.offerVault();
+  }
+
+  /** The key's seat opens a board with nobody else online. */
+  private offerVault(): void {
+    const { signIn } = this.tab.options;
     if (signIn) this.tab.call('resumeSignIn', signIn).catch(() => undefined);
   }
 

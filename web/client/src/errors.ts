@@ -90,6 +90,9 @@ export function storageCleared(): TessellateError {
   return new TessellateError('storage-cleared', 'the storage that held this device has been cleared');
 }
 
+/** `open` replaces such a device. */
+export const VACANT = 'the device here was turned down, and holds nothing';
+
 export function hasDevice(): TessellateError {
   const reason =
     'there is a device here already; sign it out before using a link code, a recovery key or a vault';

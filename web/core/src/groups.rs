@@ -10,6 +10,7 @@ use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::views::{self, Role, Started};
+use crate::owning::OwnerLookup;
 use crate::{Core, RECOVERING, Result, to_js};
 
 #[derive(Deserialize)]
@@ -204,11 +205,15 @@ impl Core {
         Some(if membership.is_recovering() { "under-way" } else { "needs-key" }.into())
     }
 
+    /// Nothing while the device cannot tell whether the key has taken effect. The lookup is of its own user.
     #[wasm_bindgen(js_name = nextRecoveryKey)]
-    pub fn next_recovery_key(&mut self, current: &str) -> Result<String> {
+    pub fn next_recovery_key(&mut self, current: &str, own: &OwnerLookup) -> Result<Option<String>> {
         let current: RecoveryKey = current.parse()?;
         self.device.membership().check_key(&current)?;
-        Ok(self.device.with_membership(|_, host| current.successor(host.rng()))?.to_string())
+        if self.device.membership().judge_key_after(&current, &own.0).transpose()?.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(self.device.with_membership(|_, host| current.successor(host.rng()))?.to_string()))
     }
 
     #[wasm_bindgen(js_name = replaceRecoveryKey)]

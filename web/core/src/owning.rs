@@ -7,7 +7,7 @@ use crate::views::Started;
 use crate::{Core, Result, to_js};
 
 #[wasm_bindgen]
-pub struct OwnerLookup(Lookup);
+pub struct OwnerLookup(pub(crate) Lookup);
 
 #[wasm_bindgen]
 impl OwnerLookup {

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
-use tessellate_device::membership::{DeviceStanding, RecoveryKey, Vault, VaultSecret};
+use tessellate_device::membership::{DeviceStanding, RecoveryKey, Status, Vault, VaultSecret};
 use wasm_bindgen::prelude::*;
 
 use crate::{Core, RECOVERING, Result};
@@ -21,11 +21,12 @@ impl SignIn {
 
 #[wasm_bindgen]
 impl Core {
+    /// Nothing while another device may have replaced the key without this one's knowing.
     #[wasm_bindgen(js_name = wrapRecoveryKey)]
-    pub fn wrap_recovery_key(&mut self, key: &str, secret: &[u8]) -> Result<String> {
+    pub fn wrap_recovery_key(&mut self, key: &str, secret: &[u8]) -> Result<Option<String>> {
         let (key, secret) = (key.parse()?, VaultSecret::new(secret)?);
         let vault = self.device.with_membership(|it, host| it.wrap_recovery_key(host, &key, &secret))?;
-        Ok(vault.to_string())
+        Ok(self.device.membership().knows_current_key().then(|| vault.to_string()))
     }
 
     /// Whether the device is the one that the vault has started, or any working one of the vault's user.
@@ -36,14 +37,24 @@ impl Core {
         Ok(self.stands_on(&key.to_string()) || is_active && key.user() == self.device.user())
     }
 
-    /// Goes on with a sign-in that was cut short.
+    /// Whether relays have turned the device down before it got anything, so that another may take its place.
+    #[wasm_bindgen(js_name = isVacant)]
+    pub fn is_vacant(&self) -> bool {
+        let membership = self.device.membership();
+        membership.standing().is_turned_down()
+            && membership.groups().all(|info| info.status == Status::Joining)
+            && !self.device.has_unsaved_work()
+    }
+
+    /// Goes on with a sign-in that was cut short, or opens the groups that the user has joined since.
     #[wasm_bindgen(js_name = resumeSignIn)]
     pub fn resume_sign_in(&mut self, sign_in: JsValue) -> Result<()> {
-        if self.device.note(RECOVERING).is_some() && !self.device.membership().is_recovering() {
-            let key = key_in(sign_in)?;
-            self.device.with_membership(|membership, host| membership.resume_recovery(host, &key))?;
-        }
-        Ok(())
+        let (key, is_unfinished) = (key_in(sign_in)?, self.device.note(RECOVERING).is_some());
+        Ok(self.device.with_membership(|membership, host| match is_unfinished {
+            _ if membership.is_recovering() => Ok(()),
+            true => membership.resume_recovery(host, &key),
+            false => membership.lend_recovery_key(host, &key),
+        })?)
     }
 }
 

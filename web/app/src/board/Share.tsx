@@ -26,6 +26,7 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
   const waiting = useWaiting(client, board.id);
   const { ask, error } = useAsking(client);
   const isAdmin = info.role === 'admin';
+  const isOwner = members.some(({ user, role }) => user === client.user && role === 'owner');
   const candidates = members.filter(({ role }) => role !== 'owner');
   const mayNameOwner = noun === 'space' && speaksForOwner(client, info) && candidates.length > 0;
   const isEnding = waiting.some(({ type }) => type === 'leave' || type === 'delete');
@@ -97,7 +98,7 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
             </a>
           )}
           {members.length > 1 && (
-            <Confirm label="Leave" question="Really leave?" onConfirm={() => ask(board.leave())} />
+            <Confirm label="Leave" question={isOwner ? `Leave the ${noun} with no owner?` : 'Really leave?'} onConfirm={() => ask(board.leave())} />
           )}
           {isAdmin && (
             <Confirm

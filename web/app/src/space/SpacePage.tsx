@@ -11,6 +11,7 @@ import { Confirm, Logo, NameField, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
 import { Restores } from '../Restores';
 import type { Session } from '../session';
+import { reasonOf, useStanding } from '../Standing';
 import { ONLY_HERE, byTitle, dateOf, endingOf, titleOf } from '../words';
 import { useList } from './lists';
 import { Trash } from './Trash';
@@ -44,7 +45,8 @@ function OpenSpace({ session: { client, name }, info }: { session: Session; info
   const title = titleOf(info, 'space');
   useEffect(() => void (document.title = `${title} · Tessellate`), [title]);
 
-  const ending = endingOf(info.access, 'space');
+  const shutOut = reasonOf(useStanding(client));
+  const ending = shutOut ? `${shutOut}.` : endingOf(info.access, 'space');
   const mayEdit = !ending && (info.role === 'editor' || info.role === 'admin');
   const create = async (title: string) => `#/board/${await space.createBoard(title)}`;
   const sorted = [...boards.slice(0, 1), ...boards.slice(1).sort(byTitle)];

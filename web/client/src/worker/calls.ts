@@ -5,6 +5,7 @@ import { TessellateError, failureOf } from '../errors.js';
 import type { Contents, News, Outermost, StrandedContents } from '../protocol.js';
 import type {
   BoardId,
+  BoardInfo,
   Device,
   DeviceId,
   Finding,
@@ -62,6 +63,16 @@ export function makeCalls(
     once(() => boards.forEach((board) => discards.push(openBoard(board).discardRefused())));
     await Promise.all(discards);
   };
+  /** The core holds such a change back for the work that it has. It cannot wait for the rest, which may never come. */
+  const afterEdits = async (once: Once, spaces: (core: Core) => SpaceId[], call: (core: Core) => number) => {
+    if (reading.size > 0) await Promise.allSettled(reading);
+    const ask = (core: Core) => {
+      if (spaces(core).some((space) => awaitsEdits(space) && core.takesEdits(space)))
+        throw new TessellateError('unsaved', 'a document holds edits that its provider cannot send yet');
+      return call(core);
+    };
+    return driver.outcome(once(ask));
+  };
   return (once: Once, callerGone: AbortSignal) => ({
     /** Resolves to whether a call is left that waits for a list, which cannot be synced now. */
     flush: async () => {
@@ -107,15 +118,19 @@ export function makeCalls(
       await driver.outcome(change);
       return revoked().filter((id) => !earlier.includes(id));
     },
-    nextRecoveryKey: (current: string) => driver.act((core) => core.nextRecoveryKey(current)),
+    nextRecoveryKey: async (current: string) => {
+      const lookup = driver.act((core) => core.lookUpOwner(core.user()));
+      return driver.until((core) => core.nextRecoveryKey(current, lookup)).finally(() => lookup.free());
+    },
     replaceRecoveryKey: async (current: string, next: string) => {
       await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },
     deleteAccount: async (key: string) => {
-      await driver.outcome(once((core) => core.deleteAccount(key)));
+      const spaces = (core: Core) => (core.groups() as BoardInfo[]).map(({ id }) => id);
+      await afterEdits(once, spaces, (core) => core.deleteAccount(key));
     },
     wrapRecoveryKey: (key: string, secret: Uint8Array) =>
-      driver.act((core) => core.wrapRecoveryKey(key, secret)),
+      driver.until((core) => core.wrapRecoveryKey(key, secret)),
     resumeSignIn: (signIn: SignIn) => driver.act((core) => core.resumeSignIn(signIn)),
     resumeRecovery: async (key: string) => {
       driver.act((core) => core.resumeRecovery(key));
@@ -128,16 +143,8 @@ export function makeCalls(
     invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
     change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
     shutOut: (space: SpaceId, change: Change) => driver.outcome(once((core) => core.change(space, change))),
-    /** The core holds such a change back for the work that it has. It cannot wait for the rest, which may never come. */
-    stopWriting: async (space: SpaceId, change: Change) => {
-      if (reading.size > 0) await Promise.allSettled(reading);
-      const ask = (core: Core) => {
-        if (awaitsEdits(space) && core.takesEdits(space))
-          throw new TessellateError('unsaved', 'a document holds edits that its provider cannot send yet');
-        return core.change(space, change);
-      };
-      return driver.outcome(once(ask));
-    },
+    stopWriting: (space: SpaceId, change: Change) =>
+      afterEdits(once, () => [space], (core) => core.change(space, change)),
     createInvite: (board: BoardId, role: Role, validForS: number, terms: InviteTerms = {}) =>
       committed(once((core): unknown => core.createInvite(board, role, validForS, terms))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),

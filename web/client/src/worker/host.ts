@@ -1,6 +1,6 @@
 // Runs the device for every tab.
 
-import { TessellateError, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
+import { TessellateError, VACANT, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names, secretOf } from '../protocol.js';
 import type {
   FromHost,
@@ -428,5 +428,5 @@ function checkOpens({ options }: Start & { job: 'host' }, rows: Rows): void {
 /** Throws unless a tab that opens with this secret may have the device. */
 function checkSecret(core: Core, secret: Hello['secret']): void {
   if (secret && !(typeof secret === 'string' ? core.standsOn(secret) : core.isSignedIn(secret)))
-    throw hasDevice();
+    throw core.isVacant() ? new TessellateError('has-device', VACANT) : hasDevice();
 }

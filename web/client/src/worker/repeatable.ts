@@ -47,6 +47,7 @@ export type Repeatable = Pick<
   | 'standing'
   | 'stopReading'
   | 'subdocumentsWithWork'
+  | 'user'
   | 'version'
   | 'versions'
   | 'wrapRecoveryKey'
