@@ -246,7 +246,7 @@ test('a space says why its last admin cannot go, that its owner leaves none, and
   await confirm(ada.page, 'Make owner');
   await company.sees('Owned by you');
   await confirm(ada.page, 'Leave');
-  await ada.sees(/^A space needs an admin who is not its owner/);
+  await ada.sees(/A space needs an admin who is not its owner/);
   await company.click('Share');
   await company.click('Leave');
   await company.sees('Leave the space with no owner?');

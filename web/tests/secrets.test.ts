@@ -201,7 +201,10 @@ test('a passkey and its link sign a user in once the browser’s data is gone, a
   await sees(page, 'Board of Jo');
 
   await clear();
-  await withThreeRelaysDown(world, () => signInAgain().then(async () => void (await page.goto('about:blank'))));
+  await withThreeRelaysDown(world, async () => {
+    await signInAgain();
+    await page.goto('about:blank');
+  });
   await signInAgain();
   await sees(page, 'Board of Jo');
 });

@@ -42,7 +42,7 @@ function signIn(page: Page, vault: string, secret: number[]): Promise<string> {
 test('a viewer signs in with nobody else online, and again on the same device', async (context) => {
   const [ada, bo, board] = await pair(world, root, 'viewer');
   await save(ada.page, 'key', 'value');
-  const vault = await wrap(bo.page, secret);
+  const [vault, others] = [await wrap(bo.page, secret), await wrap(ada.page, secret)];
   for (const { line } of [ada, bo]) line.cut();
 
   const visitor = await world.visitor(root);
@@ -55,7 +55,7 @@ test('a viewer signs in with nobody else online, and again on the same device', 
 
   await page.evaluate(() => client.close());
   const again = await openTab(visitor);
-  assert.equal(await signIn(again, await wrap(ada.page, secret), secret), 'has-device');
+  assert.equal(await signIn(again, others, secret), 'has-device');
   assert.equal(await signIn(again, vault, secret), bo.id);
   await becomes(again, async () => (await client.devices()).length, 2);
 });

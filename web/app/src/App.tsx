@@ -42,9 +42,9 @@ export function App({
         signInLink={signInLink}
         wasCleared={wasCleared}
         onStart={(started) => {
- setTriedLink(signInLink);
- setSession(started);
- }}
+          setTriedLink(signInLink);
+          setSession(started);
+        }}
       />
     );
   }

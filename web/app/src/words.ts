@@ -14,7 +14,10 @@ export const HIGHER_LINK = /lower role than the link/;
 
 /** The first pattern that matches the package's message gives the wording. */
 const explanations = (noun: Noun): [RegExp, string][] => [
-  [/without an admin/, `A ${noun} needs an admin who is not its owner. Make someone else an admin first, or delete the ${noun}.`],
+  [
+    /without an admin/,
+    `A ${noun} needs an admin who is not its owner. Make someone else an admin first, or delete the ${noun}.`,
+  ],
   [/owner cannot be removed/, 'Nobody can remove the owner or change its role.'],
   [/only the group's owner/, 'Only the owner can do that.'],
   [/board has been purged/, 'The board was purged.'],

@@ -84,28 +84,24 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     check.text({ federation: options.federation });
     check.token({}, { token: options.token });
     const own = withOwnSecret(withOwnKey(options));
-    return Tessellate.start(own).catch(async (error: unknown) => {
+    const start = () =>
+      new Promise<Tessellate>((resolve, reject) => {
+        let client: Tessellate | undefined;
+        const receive = (news: News) => {
+          if (client) {
+            client.receive(news);
+          } else if (news.type === 'welcome') {
+            resolve((client = new Tessellate(tab, news)));
+          } else if (news.type === 'failed') {
+            void tab.close().then(() => reject(errorOf(news)));
+          }
+        };
+        const tab = new Tab(own, receive, (error) => (client ? client.stop(error) : reject(error)));
+      });
+    return start().catch(async (error: unknown) => {
       if (!(error instanceof TessellateError && error.message === VACANT)) throw error;
       await erase(locate(own));
-      return Tessellate.start(own);
-    });
-  }
-
-  private static start(options: Options): Promise<Tessellate> {
-    return new Promise((resolve, reject) => {
-      let client: Tessellate | undefined;
-      const receive = (news: News) => {
-        if (client) {
-          client.receive(news);
-        } else if (news.type === 'welcome') {
-          resolve((client = new Tessellate(tab, news)));
-        } else if (news.type === 'failed') {
-          void tab.close().then(() => reject(errorOf(news)));
-        }
-      };
-      const tab = new Tab(options, receive, (error) =>
-        client ? client.stop(error) : reject(error),
-      );
+      return start();
     });
   }
 

@@ -96,9 +96,9 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
 impl<'a> From<&'a ChangeInfo> for Asked<'a> {
     fn from(info: &'a ChangeInfo) -> Asked<'a> {
         match info.asked {
-            membership::Asked::DetachBoard { board: key } => {
-                info.group.map_or(Asked::Unknown, |group| Asked::DetachBoard { board: BoardId { group, key } })
-            }
+            membership::Asked::DetachBoard { board: key } => info
+                .group
+                .map_or(Asked::Unknown, |group| Asked::DetachBoard { board: BoardId { group, key } }),
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
             membership::Asked::DeleteAccount => Asked::DeleteAccount,

@@ -9,8 +9,8 @@ use tessellate_device::membership::{
 use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
-use crate::views::{self, Role, Started};
 use crate::owning::OwnerLookup;
+use crate::views::{self, Role, Started};
 use crate::{Core, RECOVERING, Result, to_js};
 
 #[derive(Deserialize)]

@@ -32,6 +32,8 @@ pub(super) const ATTEMPTS_BELIEVED: u32 = 4;
 const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
 /// From a quarter of a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
 const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 4..=9;
+/// One relay could be hiding the Welcome.
+const DENIERS_BELIEVED: usize = 2;
 const UNANSWERED_ATTEMPTS: u32 = 2;
 
 #[derive(Default)]
@@ -45,6 +47,8 @@ pub(super) struct Seeking {
     welcomed_at_attempt: u32,
     /// Whether the last denial can be believed. A relay without a majority may have missed the add.
     is_denial_informed: bool,
+    /// How many relays have denied the invitation before, unless a sync has asked anew.
+    earlier_deniers: usize,
     moved_at_attempt: u32,
     wants_second_opinion: bool,
     knock: Option<Knock>,
@@ -130,9 +134,13 @@ impl Seeking {
     }
 
     fn is_turned_away(&self) -> bool {
-        self.denied_at_attempt >= self.welcomed_at_attempt + ATTEMPTS_BELIEVED
-            && self.is_denial_informed
+        let is_denied_again = self.earlier_deniers > 0 && self.denied_at_attempt > self.welcomed_at_attempt;
+        (self.is_denial_believed() || is_denied_again)
             && self.knock.as_ref().is_none_or(|knock| knock.is_admitted == Some(false))
+    }
+
+    fn is_denial_believed(&self) -> bool {
+        self.denied_at_attempt >= self.welcomed_at_attempt + ATTEMPTS_BELIEVED && self.is_denial_informed
     }
 
     /// The relay may be stuck, or may be hiding the Welcome.
@@ -140,6 +148,7 @@ impl Seeking {
         let (now, attempts) = (context.host.clock().now, self.retry.attempts());
         self.wants_second_opinion |=
             ATTEMPTS_THAT_MOVE.contains(&attempts) && attempts > self.moved_at_attempt;
+        self.wants_second_opinion &= self.earlier_deniers < DENIERS_BELIEVED || !self.is_turned_away();
         let is_silent = attempts > self.denied_at_attempt.max(self.moved_at_attempt) + UNANSWERED_ATTEMPTS;
         // Anyone can send an invitation, and must not be able to slow an upload by that.
         if self.wants_second_opinion
@@ -188,7 +197,9 @@ impl Seeking {
 impl Group {
     pub fn handle_invitation(&mut self, unix_s: u64) {
         self.summary_mut().invited_unix_s = Some(unix_s);
+        self.summary.denied_by = Default::default();
         if let Some(seeking) = &mut self.seeking {
+            seeking.earlier_deniers = 0;
             (seeking.retry, seeking.denied_at_attempt, seeking.moved_at_attempt) = (Retry::default(), 0, 0);
             seeking.welcomed_at_attempt = 0;
             self.guests.spent.clear();
@@ -240,9 +251,11 @@ impl Group {
         self.info().status == Status::Member || is_invited && !self.is_invited_in_vain()
     }
 
-    /// Whether the device has been invited back, and has yet to join or to do what it can by itself for that.
+    /// Whether the device has been invited back, and has yet to join or to do what it can by itself for that. An
+    /// invitation that relays have denied gets one such look at each start.
     pub fn is_returning(&self) -> bool {
-        self.info().status == Status::Removed && self.is_getting_in() || self.may_be_undeleted()
+        (self.info().status == Status::Removed || !self.summary.denied_by.is_empty()) && self.is_getting_in()
+            || self.may_be_undeleted()
     }
 
     /// The same for any group to which it has been invited.
@@ -366,12 +379,25 @@ impl Group {
         let attempts = seeking.retry.attempts();
         let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
         self.guests.all.iter_mut().for_each(|guest| guest.denials += u32::from(is_first_answer));
+        let is_only_invited = is_invited && !has_link && self.summary.info.status == Status::Joining;
+        if let Some(relay) = context.host.relay().filter(|_| is_only_invited && seeking.is_denial_believed())
+        {
+            self.is_summary_stored &= !self.summary.denied_by.insert(relay);
+        }
+        seeking.earlier_deniers =
+            if is_only_invited && !seeking.is_urgent { self.summary.denied_by.len() } else { 0 };
         // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
         let is_only_device =
             context.account.directory.devices().len() <= 1 && context.account.pardon().is_none();
         let is_time =
             seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
-        if seeking.is_urgent || has_link || self.guests.is_any_hopeful() {
+        // A recovery ends only once each old invitation has been denied.
+        let is_awaited = context.account.recovery_key.is_some() && attempts < ATTEMPTS_BELIEVED;
+        if seeking.is_urgent
+            || has_link
+            || self.guests.is_any_hopeful()
+            || is_awaited && !seeking.is_admitted()
+        {
             seeking.retry.answered(context.host);
         }
         let is_trusted = context.account.is_trusted();

@@ -57,7 +57,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_group::{ContentKey, Directory, KeyLink, Mail, Member, Roots};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
-use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, RelaySet, Time, Topic, UserId};
 use upkeep::Upkeep;
 pub(super) use wishes::Goal;
 use wishes::Wish;
@@ -130,6 +130,9 @@ pub(super) struct Summary {
     has_looked_for_keys: bool,
     #[serde(deserialize_with = "crate::rows::or_default")]
     ownership: Ownership,
+    /// The relays whose denial of the invitation the device has believed. The inbox keeps those of former groups too.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    denied_by: RelaySet,
 }
 
 /// The rest of the device, as a group sees it.
@@ -210,6 +213,7 @@ impl Group {
             was_cleared_with_user: false,
             has_looked_for_keys: false,
             ownership: Ownership::default(),
+            denied_by: RelaySet::default(),
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }

@@ -29,6 +29,7 @@ mod lookups;
 mod made_up_welcomes;
 mod moves;
 mod narrow_lines;
+mod old_invitations;
 mod one_user;
 mod outcomes;
 mod owners;

@@ -98,7 +98,11 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
             </a>
           )}
           {members.length > 1 && (
-            <Confirm label="Leave" question={isOwner ? `Leave the ${noun} with no owner?` : 'Really leave?'} onConfirm={() => ask(board.leave())} />
+            <Confirm
+              label="Leave"
+              question={isOwner ? `Leave the ${noun} with no owner?` : 'Really leave?'}
+              onConfirm={() => ask(board.leave())}
+            />
           )}
           {isAdmin && (
             <Confirm

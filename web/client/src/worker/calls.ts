@@ -144,7 +144,11 @@ export function makeCalls(
     change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
     shutOut: (space: SpaceId, change: Change) => driver.outcome(once((core) => core.change(space, change))),
     stopWriting: (space: SpaceId, change: Change) =>
-      afterEdits(once, () => [space], (core) => core.change(space, change)),
+      afterEdits(
+        once,
+        () => [space],
+        (core) => core.change(space, change),
+      ),
     createInvite: (board: BoardId, role: Role, validForS: number, terms: InviteTerms = {}) =>
       committed(once((core): unknown => core.createInvite(board, role, validForS, terms))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),

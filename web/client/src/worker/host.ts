@@ -1,6 +1,14 @@
 // Runs the device for every tab.
 
-import { TessellateError, VACANT, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
+import {
+  TessellateError,
+  VACANT,
+  failureOf,
+  hasDevice,
+  messageOf,
+  storageCleared,
+  wrongKey,
+} from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names, secretOf } from '../protocol.js';
 import type {
   FromHost,
