@@ -101,10 +101,11 @@ fn so_does_one_that_keeps_the_board_open() {
     let mut world = world(2, |_| {});
     let ([ann], group) = team(&mut world);
     lose_an_edit(&mut world, &[ann], group);
-    world.run_for(ms(7 * 3_600_000));
+    pass_hours(&mut world, 7);
+    world.run_for(ms(200_000));
     assert!(world.device(ann).wrong_snapshots() > 0, "nobody has objected");
     // The day since the trim is over, and the objection has kept the records.
-    world.run_for(ms(19 * 3_600_000));
+    pass_hours(&mut world, 19);
     mend(&mut world, &[ann], group);
     world.recover(ann, group);
     world.run_for(ms(200_000));
