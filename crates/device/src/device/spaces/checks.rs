@@ -149,11 +149,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn choose_check(&mut self, id: BoardId) -> Option<Check> {
         let context = &mut self.core.context;
-        let listed = Listed::load(&context.rows, id)
-            .filter(|_| !self.boards.contains_key(&id) && !self.news.is_put_off(id))?;
+        let listed = Listed::load(&context.rows, id).filter(|_| !self.boards.contains_key(&id))?;
         // A first board has a subscription of its own.
         let is_judged = id.is_first() && context.config.watch_closed_boards;
-        if !listed.unchecked.is_empty() && listed.is_kept_current {
+        if self.news.is_put_off(id) {
+            // Only its reading waits for a majority. A proof that is due must start, or it is queued again at once.
+            self.spaces.checks.unproven.get(&id)?.then(|| Check::Proving(Exchange::for_page()))
+        } else if !listed.unchecked.is_empty() && listed.is_kept_current {
             self.news.begin_reading(id);
             Some(Check::Judging)
         } else if !listed.unchecked.is_empty() && !is_judged && !is_known_unread(&context.rows, id) {

@@ -1,8 +1,10 @@
 //! A board that is kept current is read after every edit, with or without a majority.
 
 use tessellate_device::Event;
-use tessellate_sim::{Dev, World, ms, relay};
-use tessellate_wire::BoardId;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, World, ms, nth_board, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::{BoardId, Topic};
 
 use super::{create_boards, write_and_close};
 use crate::{count_events, team};
@@ -99,4 +101,29 @@ fn many_small_boards_are_not_read_four_to_a_round_trip() {
     }
     println!("{most} at once, in {:?}", world.now() - began);
     assert!((32..=65).contains(&most), "{most} were read at once");
+}
+
+/// The device once looped for good within a turn.
+#[test]
+fn an_add_meets_an_unproven_board_whose_reading_waits_for_a_majority() {
+    let mut world = World::new(3);
+    let [ann, cat] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let board = nth_board(group, 1);
+    // The add's list is complete while the board is still being read.
+    world.tamper(move |packet| match &packet.message {
+        Message::ToDevice(ToDevice::Witness(it)) if it.statement.topic == Topic::Board(board) => {
+            if it.relay.index() < 2 { Fate::Deliver } else { Fate::Drop }
+        }
+        _ => Fate::Deliver,
+    });
+    world.act(ann, |core| core.keep_current(board, true)).unwrap();
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Editor });
+    world.run_for(ms(1_000));
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(ms(10_000));
+    world.stop_tampering();
+    world.end_faults();
+    world.await_outcome(ann, add).unwrap();
+    world.settle();
 }
