@@ -20,7 +20,7 @@ These are seeds 0 to 299, with the simulator of the commit "Play teams' historie
 | Harm | Seeds | Examples | The testers' kind |
 |---|---|---|---|
 | A saved version is lost | 11 | 90, 148, 200, 213 | A detach closes it to its author, or leaves it behind. |
-| A saved value or file is lost | 22 | 4, 5, 18, 109 | A purge overtakes the same device's detach. |
+| A saved value or file is lost | 23 | 4, 5, 18, 109 | A purge overtakes the same device's detach. |
 | | | 29, 128, 132, 263 | A detach that is given up deletes its group. |
 | A backup repeats a change | 11 | 23, 24, 30, 66, 86, 131 | An offboarding removes a rehired user. |
 | | | 205 | It holds an account's deletion. |

@@ -41,13 +41,12 @@ impl History {
     /// The user may stay in the group to which a board has moved, and a user who is added again reads everything.
     fn shields(&self, removal: &Call, value: &Work, user: UserId) -> bool {
         let Some(End::Done(ended)) = removal.end else { return false };
-        let is_over = |add: &Call| add.has_ended_before(removal.at);
         removal.shuts_out() == Some(user)
             && removal.user != user
             && (removal.device == value.device && removal.at < value.made.0)
             && removal.scope.contains(&value.board.group)
             && self.troubled_from.is_none_or(|trouble| ended < trouble)
             && self.detaches(value.board).next().is_none()
-            && self.calls.iter().filter(|call| call.grants(user).is_some()).all(is_over)
+            && !self.may_be_back(user, removal)
     }
 }

@@ -21,6 +21,7 @@ use crate::{Dev, World};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
     RefusedChangeTakesEffect,
+    RemovalDoesNotHold,
     BackupRepeatsChange,
     LostValue,
     LostFile,
@@ -116,6 +117,7 @@ impl History {
         self.check_delays();
         self.check_survival(world);
         self.check_refusals(world);
+        self.check_removals(world);
         meanwhile(self, world);
         self.come_to_rest(world);
         self.check_backups(world);
@@ -147,6 +149,11 @@ impl History {
 
     fn detaches(&self, board: BoardId) -> impl Iterator<Item = &Call> {
         self.calls.iter().filter(move |call| matches!(call.ask, Ask::Detach(of, _) if of == board))
+    }
+
+    /// Whether anyone has asked to let the user in, before the removal could know that or after it.
+    fn may_be_back(&self, user: UserId, removal: &Call) -> bool {
+        self.calls.iter().any(|call| call.grants(user).is_some() && !call.has_ended_before(removal.at))
     }
 
     fn may_have_lost_seat(&self, user: UserId) -> bool {
@@ -188,6 +195,11 @@ impl Work {
     fn is_saved_before(&self, call: &Call) -> bool {
         self.saved.is_some_and(|(saved, _)| saved < call.at)
     }
+}
+
+/// At rest.
+fn moved_to(world: &World, board: BoardId) -> Option<GroupId> {
+    world.devices().into_iter().find_map(|device| world.device(device).moved_to(board))
 }
 
 fn value_of(key: &str) -> String {

@@ -182,7 +182,7 @@ impl History {
         }
     }
 
-    fn is_always_inherited(&self, board: BoardId) -> bool {
+    pub(super) fn is_always_inherited(&self, board: BoardId) -> bool {
         self.detaches(board).all(|call| matches!(call.ask, Ask::Detach(_, Some(_))))
     }
 

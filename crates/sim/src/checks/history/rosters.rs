@@ -1,11 +1,11 @@
-//! A change that was refused alters no roster, and nor does a backup of one that has ended.
+//! A change that was refused alters no roster, and nor does a backup of one that has ended. A removal that is done holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_device::membership::Role;
+use tessellate_device::membership::{Change, Role};
 use tessellate_wire::{BoardId, GroupId, Map, UserId};
 
-use super::{Ask, Call, Harm, History};
+use super::{Ask, Call, End, Harm, History, moved_to};
 use crate::World;
 
 /// All that changes decide, as members show it at rest.
@@ -81,6 +81,31 @@ impl History {
             _ => matches!(call.ask, Ask::Offboard { .. }),
         };
         call.is_refused() && !has_parts && !world.devices().iter().any(is_copy)
+    }
+
+    /// In each group that it concerned, and in each that follows the space, whenever that was detached.
+    pub(super) fn check_removals(&mut self, world: &mut World) {
+        let (rosters, followers) = (Rosters::read(world), self.followers(world));
+        let wrong =
+            self.calls.iter().filter(|call| matches!(call.end, Some(End::Done(_)))).find_map(|call| {
+                let user =
+                    call.shuts_out().filter(|user| *user != call.user && !self.may_be_back(*user, call))?;
+                // A new owner need not honour what the last one has asked for.
+                let has_owner_changed =
+                    self.calls.iter().any(|it| matches!(it.ask, Ask::Change(_, Change::SetOwner { .. })));
+                let is_of_space = call.scope.contains(&self.space);
+                let mut groups = call.scope.iter().chain(followers.iter().filter(|_| is_of_space));
+                let left = groups.find(|group| rosters.roles_in(**group).contains_key(&user));
+                let left =
+                    left.filter(|_| !(has_owner_changed && matches!(call.ask, Ask::Offboard { .. })))?;
+                Some(format!("its user is in {left:?} after {call:?}"))
+            });
+        self.report(Harm::RemovalDoesNotHold, wrong);
+    }
+
+    fn followers(&self, world: &World) -> Vec<GroupId> {
+        let boards = world.checks.detached.iter().filter(|board| self.is_always_inherited(**board));
+        boards.filter_map(|board| moved_to(world, *board)).collect()
     }
 
     pub(super) fn check_backups(&mut self, world: &mut World) {

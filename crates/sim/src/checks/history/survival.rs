@@ -4,7 +4,7 @@ use tessellate_device::membership::{Change, Role, Status};
 use tessellate_device::{Error, VersionId};
 use tessellate_wire::{BoardId, GroupId};
 
-use super::{Ask, Harm, History, Item, Work};
+use super::{Ask, Harm, History, Item, Work, moved_to};
 use crate::{Dev, SimDevice, World, ms};
 
 impl History {
@@ -25,8 +25,7 @@ impl History {
 
     fn find(&self, world: &mut World, work: &Work) -> Result<(), String> {
         let old = work.board;
-        let moved_to = world.devices().into_iter().find_map(|device| world.device(device).moved_to(old));
-        let new = moved_to.map(GroupId::first_board);
+        let new = moved_to(world, old).map(GroupId::first_board);
         if !world.devices().into_iter().any(|device| world.device(device).is_purged(old)) {
             // A moved board is read-only for some, and so shows them no versions.
             if new.is_none() || !matches!(work.item, Item::Version(_)) {
