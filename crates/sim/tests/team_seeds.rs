@@ -1,19 +1,25 @@
 //! Teams' histories. `tessellate-lab sim --teams` plays more, and excuses nothing.
 
 use rayon::prelude::*;
-use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Ask, Dev, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
+use tessellate_device::membership::{Asked, Change, Role};
+use tessellate_sim::{Ask, Dev, Finding, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
 use tessellate_wire::BoardId;
 
 /// Open bugs cause these, and each has a script below that is expected to fail.
-const OPEN: &[Harm] =
-    &[Harm::BackupRepeatsChange, Harm::LostVersion, Harm::LeakToRemovedUser, Harm::LateEdit];
+fn is_known(finding: &Finding) -> bool {
+    match finding.harm {
+        Harm::BackupRepeatsChange | Harm::LeakToRemovedUser | Harm::LateEdit => true,
+        Harm::LostValue | Harm::LostFile => finding.what.starts_with("nobody has asked to delete"),
+        Harm::LostVersion => !finding.what.starts_with("its board was purged"),
+        _ => false,
+    }
+}
 
 #[test]
 fn no_history_does_any_other_harm() {
     let play = |seed| run_team_seed(seed, false).into_iter().map(move |finding| (seed, finding));
     let findings = (0..48).into_par_iter().flat_map_iter(play);
-    assert_eq!(findings.filter(|(_, finding)| !OPEN.contains(&finding.harm)).collect::<Vec<_>>(), []);
+    assert_eq!(findings.filter(|(_, finding)| !is_known(finding)).collect::<Vec<_>>(), []);
 }
 
 #[test]
@@ -91,5 +97,29 @@ fn a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_b
     history.back_up(&mut world, ann);
     history.pass(&mut world, ms(5_000));
     history.ask(&mut world, ann, Ask::Change(board.group, Change::SetOwner { user: owner }));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "LostValue")]
+fn a_detach_that_is_given_up_deletes_nothing_that_its_own_device_saves_meanwhile() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    let user = world.user(bob);
+    history.ask(&mut world, ann, Ask::Change(board.group, Change::SetRole { user, role: Role::Admin }));
+    history.write(&mut world, bob, board);
+    history.pass(&mut world, ms(3_000));
+    assert!(history.ask(&mut world, bob, Ask::Detach(board, None)));
+    world.run_until("its group is made", |world| world.device(bob).membership().groups().count() == 2);
+    world.isolate(bob);
+    history.ask(&mut world, ann, Ask::Detach(board, None));
+    history.pass(&mut world, ms(10_000));
+    world.heal();
+    let doomed = |world: &World| {
+        let mut changes = world.device(bob).membership().changes();
+        changes.find(|info| info.asked == Asked::Change(Change::Delete))?.group
+    };
+    world.run_until("it gives up", |world| doomed(world).is_some());
+    let own = doomed(&world).unwrap().first_board();
+    history.write(&mut world, bob, own);
     history.assert_sound(&mut world);
 }

@@ -142,6 +142,11 @@ impl History {
                 None => call.change = None,
             }
         }
+        for call in 0..self.calls.len() {
+            if self.calls[call].end == Some(End::Done(now)) {
+                self.check_removal_at_its_end(world, call);
+            }
+        }
         for work in self.works.iter_mut().filter(|it| it.saved.is_none() && running.contains(&it.device)) {
             let (device, board) = (work.device, work.board);
             let is_saved = match work.item {

@@ -59,9 +59,13 @@ impl History {
         let users =
             BTreeMap::from_iter(self.first_roles.keys().chain(roles.keys()).map(|it| (*it, roles.get(it))));
         let wrong = users.into_iter().filter(|_| !roles.is_empty()).find_map(|(user, role)| {
+            // A group whose last admins delete their accounts gets another.
+            let may_inherit = role == Some(&Role::Admin) && self.first_roles.contains_key(&user);
             let asks_for_it = |call: &&Call| {
-                !matches!(call.ask, Ask::Change(group, _) if group != self.space)
-                    && role.map_or(call.shuts_out() == Some(user), |role| call.grants(user) == Some(*role))
+                may_inherit && call.ask == Ask::DeleteAccount
+                    || !matches!(call.ask, Ask::Change(group, _) if group != self.space)
+                        && role
+                            .map_or(call.shuts_out() == Some(user), |role| call.grants(user) == Some(*role))
             };
             let calls = Vec::from_iter(self.calls.iter().filter(asks_for_it));
             (role != self.first_roles.get(&user)
@@ -101,6 +105,26 @@ impl History {
                 Some(format!("its user is in {left:?} after {call:?}"))
             });
         self.report(Harm::RemovalDoesNotHold, wrong);
+    }
+
+    /// The remover shows that from the moment that it is told.
+    pub(super) fn check_removal_at_its_end(&mut self, world: &mut World, call: usize) {
+        let call = &self.calls[call];
+        let Ask::Change(group, Change::Remove { user }) = call.ask else { return };
+        let boards =
+            world.checks.detached.iter().filter(|it| it.group == group && self.is_always_inherited(**it));
+        let followers = Vec::from_iter(boards.filter_map(|board| world.device(call.device).moved_to(*board)));
+        let lists_user = |group: &GroupId| {
+            let members =
+                world.act(call.device, |core| core.with_membership(|it, host| it.members(host, *group)));
+            world.is_member(call.device, *group) && members.iter().any(|member| member.user == user)
+        };
+        let left = followers.into_iter().chain([group]).find(lists_user);
+        let wrong = left.filter(|_| user != call.user && !self.may_be_back(user, call));
+        self.report(
+            Harm::RemovalDoesNotHold,
+            wrong.map(|left| format!("its user is still in {left:?} after {call:?}")),
+        );
     }
 
     fn followers(&self, world: &World) -> Vec<GroupId> {

@@ -263,7 +263,7 @@ fn draw_tasks(rng: &mut Rng) -> Vec<Task> {
         0.3,
     ));
     tasks.extend(some(rng, &[Leave, DeleteAccount], 0.15));
-    if rng.random_ratio(1, 8) {
+    if rng.random_ratio(1, 5) {
         tasks.extend([DeleteGroup, Undelete, Undelete]);
     }
     tasks

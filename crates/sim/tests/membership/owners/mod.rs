@@ -3,7 +3,6 @@
 mod deletion;
 mod ended_users;
 mod offboarding;
-mod seeded;
 mod stale_calls;
 
 use tessellate_device::membership::{Change, Enrolment, Error, Role, Status};
