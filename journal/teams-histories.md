@@ -40,3 +40,24 @@ A seed takes about a second of processor time in a debug build.
 - Four "lost versions" were on a moved board that had become read-only for their author, which lists no versions then. The check now looks on the new board.
 - The check of owners panicked when an owner deleted its account, or left a space whose detached board it also owned. No seed had done either before.
 - Five seconds for every edit was too strict for a remover, which waits 6 s on purpose to see whether a majority answers. It gets 10 s, and the table above was made with 5.
+
+## What it finds since
+
+With the first fixes of 0.9 in, 24 of seeds 0 to 299 failed, and 48 of the fresh seeds 1000 to 1499. No tester had reported these. A name is a script in `team_seeds.rs`.
+
+| Seeds of 800 | Harm | Cause |
+|---|---|---|
+| 57 | An edit is late. | In the one traced, three disks hang, and an editor moves from one of those relays to the next and back, since they are nearer and answer pings. `an_editor_finds_the_two_sound_relays_beyond_three_whose_disks_hang` |
+| 5 | A backup carries out a refused change. | The original refused it without signing anything, so relays hold no trace: an add that gave way to a removal, or an offboarding by a user who owned no group yet. `a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_became_the_owner` |
+| 3 | A backup changes a detached board's members. | It skips to a checkpoint, ends its old removal or add there, and passes that on to the followers of that later epoch. |
+| 2 | A saved value is lost. | A detach that is given up looks for work in its group when it asks to delete that, and its own device can still edit there until the deletion commits. `a_detach_that_is_given_up_deletes_nothing_that_its_own_device_saves_meanwhile` |
+| 1 | A version is lost. | A colleague joins the new group with the version's author, and is then removed from the space and added again. It may no longer see the version, so the copy is closed to all who joined with it. `a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the_detach` |
+| 1 | A removed user reads an edit. | Its remover had asked to leave before, and a leave waits for edits, so they are not held. The leave is then refused. `a_removal_shields_later_edits_although_its_admin_has_asked_to_leave` |
+| 1 | So does one on a follower. | The testers' bug, whose fix had not landed. |
+| 1 | A deleted account brings its group back. | Its device can still commit an undeletion. |
+
+One more finding was the check's own mistake, which did not know that a group gets a new admin if its last ones delete their accounts.
+
+## The private loops
+
+The owners' loop is deleted. The loops of the trash and of versions stay, since they check what a history does not: large files in buckets, equal lists, restores, and thinning over days.

@@ -308,6 +308,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Deleted content
 
+- [A device looped for good if it lost the majority during an add](share-spins-on-a-put-off-board.md)
 - [A successor read what the leaver had deleted](successor-reads-what-the-leaver-deleted.md)
 - [A restored admin shared a board that it could not read](restored-admin-shares-an-unread-board.md)
 - [A repeated add, and a join, succeeded under an embargo](repeated-add-ends-under-embargo.md)
