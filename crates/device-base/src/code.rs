@@ -92,6 +92,10 @@ pub enum Code {
     AwaitsMember,
     /// A restore waits for one that another device has begun.
     AwaitsRestore,
+    /// Edits wait for a removal that the device has asked for.
+    AwaitsRemoval,
+    /// Edits wait until the device is sure of the group's newest key.
+    AwaitsKey,
     /// One relay says that it holds more of the board, and has not supplied it.
     Claimed,
     /// The board is being read, and nothing is known to be in the way.

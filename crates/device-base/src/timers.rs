@@ -78,7 +78,17 @@ pub const TURN_REVIEWED_EVERY: Duration = Duration::from_millis(25);
 /// Work still waits for the device's own removal: it asks whether the cells that this needs have a majority.
 pub const FIRST_ROLL_CALL_AFTER: Duration = Duration::from_secs(1);
 /// It asks again.
-pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
+pub const ROLL_CALL_EVERY: Duration = Duration::from_secs(1);
+/// No majority has answered: it asks through a second relay too, which gets as long.
+pub const ROLL_CALL_IS_LATE: Duration = Duration::from_secs(2);
+/// The cell has no majority, and the work goes on.
+pub const MAJORITY_ANSWERS_WITHIN: Duration = Duration::from_secs(6);
+/// The same if the device gets through to no second relay.
+pub const SECOND_RELAY_ANSWERS_WITHIN: Duration = Duration::from_secs(30);
+/// The store has yet to sync the removal, as when it is full: that goes out all the same.
+pub const REMOVAL_STORED_WITHIN: Duration = Duration::from_secs(2);
+/// A majority answers, and yet none of the device's changes has ended: the work goes on.
+pub const REMOVAL_ENDS_WITHIN: Duration = Duration::from_secs(60);
 /// The trash has been read for a purge that has yet to be signed: it must be read again.
 pub const TRASH_STANDS: Duration = Duration::from_secs(1);
 /// For each megabyte of a board that is kept current: the app gets another copy, or the board is closed if it has had no

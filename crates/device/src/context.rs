@@ -258,6 +258,10 @@ impl<S: Store> Host for Context<S> {
         self.report(Trouble::Stuck);
     }
 
+    fn report_withholding(&mut self) {
+        self.report(Trouble::Withholding);
+    }
+
     fn stay_until(&mut self, until: Time) {
         self.link.stay_until(until, self.clock.now);
     }
@@ -421,16 +425,6 @@ impl<S: Store> Core<S> {
     /// The newest epoch that this device has entered, while it is a member.
     pub fn epoch(&self, group: GroupId) -> Option<u64> {
         self.membership.group(group).filter(|info| info.status == Status::Member).map(|info| info.epoch)
-    }
-
-    /// `None` while the device has heard of an epoch that it has not entered, or its own removal is bringing one about.
-    pub fn sealing_key(&mut self, topic: Topic) -> Option<(u64, ContentKey)> {
-        let group = topic.board()?.group;
-        let epoch = self.epoch(group).filter(|_| self.membership.may_seal(group))?;
-        if self.awaits_own_removal(topic, group) {
-            return None;
-        }
-        Some((epoch, self.content_key(group, epoch)?))
     }
 
     pub fn content_key(&mut self, group: GroupId, epoch: u64) -> Option<ContentKey> {

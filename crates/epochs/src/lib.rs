@@ -88,7 +88,7 @@ pub struct Epochs {
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
     suspended: VecDeque<GroupId>,
-    questions: VecDeque<(DirectoryCheck, Vec<Assumption>)>,
+    questions: VecDeque<(RelayId, DirectoryCheck, Vec<Assumption>)>,
     dropped: u64,
     pub time_to_commit: Histogram,
 }
@@ -476,14 +476,20 @@ impl Epochs {
         self.learned.pop_front()
     }
 
-    /// What a proposal assumes about one user. The node asks its own relay's directory, and may get no answer.
-    pub fn poll_question(&mut self) -> Option<(DirectoryCheck, Vec<Assumption>)> {
+    /// What a proposal assumes about one user. The node asks that relay's directory, and may get no answer.
+    pub fn poll_question(&mut self) -> Option<(RelayId, DirectoryCheck, Vec<Assumption>)> {
         self.questions.pop_front()
     }
 
-    pub fn handle_answer(&mut self, host: &mut impl Host, check: DirectoryCheck, finding: Finding) {
+    pub fn handle_answer(
+        &mut self,
+        host: &mut impl Host,
+        from: RelayId,
+        check: DirectoryCheck,
+        finding: Finding,
+    ) {
         if self.busy.contains_key(&check.group) {
-            self.visit_lazily(host, check.group, |group| group.handle_directory_answer(check, finding));
+            self.visit_lazily(host, check.group, |group| group.handle_directory_answer(from, check, finding));
         }
     }
 

@@ -36,6 +36,8 @@ pub const LONGEST_SUSPENSION: Duration = LONG_SILENCE.saturating_mul(2);
 pub const SUSPENSION_WITHIN: Duration = Duration::from_millis(2000);
 /// This relay has not validated a proposal, or its directories have not answered: it assents if three others have.
 pub const OWN_CHECK_WITHIN: Duration = Duration::from_millis(500);
+/// A relay that is in touch has given no verdict either: its directories are asked directly.
+pub const VERDICT_WITHIN: Duration = Duration::from_secs(2);
 /// Three relays have agreed with a first epoch, and neither other has said anything: it gets a vote. That must come
 /// before the group leaves memory.
 pub const FOURTH_CHECK_WITHIN: Duration = Duration::from_secs(2);

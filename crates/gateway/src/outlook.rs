@@ -69,12 +69,17 @@ impl Outlook {
             true => !health.can_store,
             false => cx.peers.is_swamped(*relay),
         };
+        let is_slow = |relay: &RelayId| match *relay == cx.id.relay {
+            true => cx.has_slow_disk,
+            false => cx.peers.has_slow_disks(*relay),
+        };
         ToDevice::Pong(Pong {
             reachable: self.reachable(cx),
             busy: RelayId::ALL.into_iter().filter(is_busy).chain(self.congestion.iter()).collect(),
             swamped: RelayId::ALL.into_iter().filter(is_swamped).collect(),
             round_trips_ms: RelayId::ALL.map(round_trip_ms),
             unix_s: cx.clock.unix_s,
+            slow: RelayId::ALL.into_iter().filter(is_slow).collect(),
         })
     }
 

@@ -7,7 +7,7 @@ use tessellate_wire::device::{Pong, ToDevice, ToRelay};
 use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Shards, Time};
 
 use super::Link;
-use super::connection::{Connection, Stage};
+use super::connection::{Connection, Disks, Stage};
 use super::timers::{
     CALM_AFTER, CROWD_SPREAD, GIVE_UP_AFTER, RETURN_SPREAD, SETTLE_IN, SLACK, STEP_WITHIN, Slowest,
     WORD_HOLDS_FOR,
@@ -81,6 +81,9 @@ impl Link {
                 true => session.busy_until,
                 false => now,
             };
+            if suffers && !session.connection.can_save(Disks::Quick) {
+                session.suffers_until = now + GIVE_UP_AFTER;
+            }
             session.wants_ping |= wants_timing;
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
@@ -109,6 +112,7 @@ impl Link {
             self.connection(id).filter(|one| one.reach() > Condition::Ready).map(|one| one.node)
         {
             self.gateways.shunned.note_trouble(node, now, rng);
+            self.relays.in_minority.insert(node.relay);
         }
     }
 

@@ -46,7 +46,7 @@ impl Link {
                 // A moment without trouble is no time to dial a standby, or a nearer relay.
                 self.calm_at = self.calm_at.max(now + CALM_AFTER);
             }
-            if self.is_overdue(now)
+            if (self.is_overdue(now) || self.is_mute(now))
                 && self.session.as_ref().is_some_and(|session| session.is_answered)
                 && self.backoff.lifted_at.is_none_or(|at| now - at >= WORD_HOLDS_FOR)
             {

@@ -6,7 +6,7 @@ use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, choose};
 use tessellate_wire::device::ToRelay;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
-use super::connection::{Connection, Stage};
+use super::connection::{Connection, Disks, Stage};
 use super::relays::Looks;
 use super::session::Session;
 use super::settling::Errand;
@@ -40,6 +40,7 @@ impl Link {
             }
         }
         self.review_gateways(federation);
+        self.review_cut_off(now);
         if self.fail_over(federation, now, rng) {
             self.swapped_at = Some(now);
             return true;
@@ -155,6 +156,10 @@ impl Link {
             }
         }
         self.tend_consulting(federation, now, rng);
+        self.review_cut_off(now);
+    }
+
+    fn review_cut_off(&mut self, now: Time) {
         self.is_cut_off |= self.cut_off_at().is_some_and(|at| at <= now);
     }
 
@@ -170,14 +175,17 @@ impl Link {
     /// When every other relay will have failed a dial, or left one without any answer, if the own one has no majority.
     fn cut_off_at(&self) -> Option<Time> {
         let own = self.in_use().filter(|own| own.reach() != Condition::Ready)?;
-        let dialled_at = |relay| {
-            let mut silent = self.candidates.iter().filter(|one| one.stage == Stage::Dialled);
-            silent.find(|one| one.node.relay == relay).map(|one| one.heard_at)
+        let is_seconded = own.node.relay.others().any(|other| self.relays.in_minority.contains(other));
+        let silent_at = |relay| {
+            let one = self.candidates.iter().find(|one| one.node.relay == relay && one.word.is_none())?;
+            // The kernel of a frozen node still accepts connections. But so does that of a busy one.
+            let next_step =
+                one.heard_at.max(one.pinged_at) + SLACK + self.relays.latency(relay).unwrap_or_default();
+            let unreached = (one.stage == Stage::Dialled).then_some(one.heard_at + STEP_WITHIN);
+            unreached.into_iter().chain(is_seconded.then_some(next_step)).min()
         };
         let mut hopeful = own.node.relay.others().filter(|other| !self.relays.has_missed(*other));
-        hopeful.try_fold(Time(0), |at, other| {
-            Some(at.max(dialled_at(other)? + STEP_WITHIN + 3 * own.round_trip))
-        })
+        hopeful.try_fold(Time(0), |at, other| Some(at.max(silent_at(other)? + 3 * own.round_trip)))
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
@@ -189,7 +197,7 @@ impl Link {
                 .chain(avoided)
                 .chain(self.gateways.shunned.ends().map(Some))
                 .chain(self.settling.ends())
-                .chain([self.backoff.ends_if_served()])
+                .chain([self.backoff.ends_if_served(), self.mute_at(now)])
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
                 .chain([self.consultant_due(now), self.save_awaited_until(now), self.follows_until(now)])
         });
@@ -223,7 +231,7 @@ impl Link {
         // Silence alone may be load, which a move to a relay that is busy too would only spread.
         let mut words = self.candidates.iter().filter_map(|one| one.word);
         let is_missed = words.any(|word| !word.reachable.contains(session.connection.node.relay));
-        let condition = session.condition(now).max(match self.is_overdue(now) {
+        let condition = session.condition(now).max(self.saving(now)).max(match self.is_overdue(now) {
             true if is_missed || self.is_network_new => Condition::Silent,
             true => Condition::Impaired,
             false => Condition::Ready,
@@ -251,6 +259,9 @@ impl Link {
             // It is there, which is all that a device without a session asks.
             None => Condition::Isolated,
             Some(word) if word.swamped.contains(candidate.node.relay) => Condition::Useless,
+            Some(_) if self.is_editing(now) && !candidate.can_save(Disks::Quick) => {
+                self.rank_of_poor_saver(candidate, now)
+            }
             Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
             Some(_) => Condition::Ready,
         };
@@ -314,10 +325,10 @@ impl Link {
                     .map(|one| one.heard_at.max(one.pinged_at) + self.stagger(one, now));
                 let longest = if self.is_hurried(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
                 let allowed_at = self.token_at(TOKENS, now).max(self.backoff.ends_at(self.is_hurried(now)));
-                (
-                    overdue.fold(allowed_at, Time::max),
-                    (self.session.is_none() || self.is_overdue(now)).then_some(longest),
-                )
+                let is_blocked = |session: &Session| session.is_stuck(now) && !self.has_majority();
+                let is_urgent =
+                    self.session.as_ref().is_none_or(is_blocked) || self.is_overdue(now) || self.is_mute(now);
+                (overdue.fold(allowed_at, Time::max), is_urgent.then_some(longest))
             }
         };
         let is_dialled = |relay: RelayId| self.hopefuls(now).any(|one| one.node.relay == relay);
@@ -507,7 +518,7 @@ impl Link {
         now: Time,
         rng: &mut Rng,
     ) {
-        let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
+        let (was_overdue, relay) = (self.is_overdue(now) || self.is_mute(now), connection.node.relay);
         let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
         // The device may have changed network unawares.
         self.roaming.is_possible |= was_overdue || self.session.is_none();
@@ -550,7 +561,9 @@ impl Link {
         if self.wants_timing() {
             self.probe();
         }
-        self.close_candidates(|_| true);
+        // Without a majority they would all be dialled again.
+        let has_majority = self.has_majority();
+        self.close_candidates(|one| has_majority || one.node.relay == relay || one.word.is_some());
         self.drop_standby();
         self.gateways.handle_session(relay);
         self.review_gateways(federation);

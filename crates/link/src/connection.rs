@@ -8,7 +8,7 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BoardId, NodeId, Release, Time};
+use tessellate_wire::{BoardId, NodeId, RelayId, RelaySet, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
 use crate::{ConnectionId, DialReason, Output};
@@ -24,6 +24,12 @@ pub(super) enum Stage {
     /// The node has answered a step of the handshakes.
     Reached,
     Greeted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Disks {
+    Any,
+    Quick,
 }
 
 pub(super) struct Connection {
@@ -49,6 +55,8 @@ pub(super) struct Connection {
     pub heard_at: Time,
     pub pinged_at: Time,
     pub awaits_pong: bool,
+    /// How long a very narrow line would have taken for what has come since the last ping.
+    pub ahead_of_pong: Duration,
     /// When the last ping that has its pong was sent.
     pub answered_ping: Time,
     pub round_trip: Duration,
@@ -75,6 +83,7 @@ impl Connection {
             heard_at: now,
             pinged_at: now,
             awaits_pong: false,
+            ahead_of_pong: Duration::ZERO,
             answered_ping: Time::default(),
             round_trip: Duration::ZERO,
             least_round_trip: Duration::ZERO,
@@ -100,7 +109,7 @@ impl Connection {
 
     pub fn ping(&mut self, now: Time) {
         encode_into(&ToRelay::Ping, &mut self.frame);
-        (self.pinged_at, self.awaits_pong) = (now, true);
+        (self.pinged_at, self.awaits_pong, self.ahead_of_pong) = (now, true, Duration::ZERO);
     }
 
     /// Its last word is too old to act on.
@@ -153,6 +162,29 @@ impl Connection {
 
     pub fn says_it_is_busy(&self) -> bool {
         self.word.is_some_and(|word| word.busy.contains(self.node.relay))
+    }
+
+    /// The relays in its reach that take records onto such disks. All five until it has said.
+    pub fn signers(&self, disks: Disks) -> RelaySet {
+        let is_signer = |relay: RelayId, word: Pong| {
+            let is_too_slow = disks == Disks::Quick && word.slow.contains(relay);
+            word.reachable.contains(relay) && !word.swamped.contains(relay) && !is_too_slow
+        };
+        RelayId::ALL
+            .into_iter()
+            .filter(|relay| self.word.is_none_or(|word| is_signer(*relay, word)))
+            .collect()
+    }
+
+    /// Whether its relay is one of those, and not the only one.
+    pub fn can_save(&self, disks: Disks) -> bool {
+        let signers = self.signers(disks);
+        signers.contains(self.node.relay) && signers.len() >= SAVED_RELAYS
+    }
+
+    /// It then ranks below a relay that hears as many, and no lower, since the cause may be load.
+    pub fn reach_if_stuck(&self) -> Condition {
+        if self.reach() == Condition::Ready { Condition::Impaired } else { Condition::Useless }
     }
 
     /// By the relays that it hears from.

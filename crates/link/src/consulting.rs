@@ -3,9 +3,9 @@
 use rand::seq::IteratorRandom;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{Federation, GroupId, RelayId, Rng, Time, Topic};
+use tessellate_wire::{Federation, GroupId, RelayId, RelaySet, Rng, Time, Topic};
 
-use super::connection::Stage;
+use super::connection::{Connection, Stage};
 use super::timers::{IN_USE_FOR, STEP_WITHIN};
 use super::{Link, TOKENS};
 use crate::{DialReason, Output};
@@ -19,6 +19,29 @@ impl Link {
         }
     }
 
+    pub fn consult_last(&mut self, relays: RelaySet) {
+        self.unpromising = relays;
+    }
+
+    /// The one that takes such questions, once it can.
+    pub fn second_relay(&self) -> Option<RelayId> {
+        self.second().filter(|other| other.stage == Stage::Greeted).map(|other| other.node.relay)
+    }
+
+    pub fn second_relay_heard_since(&self, at: Time) -> Option<RelayId> {
+        self.second().filter(|other| other.answered_ping >= at).map(|other| other.node.relay)
+    }
+
+    pub fn send_to_second_relay(&mut self, request: Request) {
+        if let Some(other) = self.consultant.as_mut().or(self.standby.as_mut()) {
+            other.send(&ToRelay::Request(request), &mut self.outputs);
+        }
+    }
+
+    fn second(&self) -> Option<&Connection> {
+        self.consultant.as_ref().or(self.standby.as_ref())
+    }
+
     /// Under load, or on a line that is full, every editor's handshake would add to the cause.
     pub fn seems_sound(&self, now: Time) -> bool {
         let (Some(session), Some(word)) = (&self.session, self.word()) else { return false };
@@ -28,7 +51,7 @@ impl Link {
             && self.patience(STEP_WITHIN, now) == STEP_WITHIN
     }
 
-    /// Puts the questions to the standby, or else to a relay that is dialled for them. The own relay has no say in which.
+    /// Puts the questions to the standby, or else to a relay that is dialled for them at random.
     pub(super) fn tend_consulting(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
         if self.consulting_ends().is_some_and(|at| at <= now) {
             self.stop_consulting();
@@ -50,8 +73,10 @@ impl Link {
             Some(_) => {}
             None if may_dial => {
                 let free = || own.others().filter(|relay| self.may_consult_at(*relay) <= now);
-                let answering = free().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
-                let relay = answering.or_else(|| free().choose(rng));
+                let doubt =
+                    |relay: RelayId| (self.relays.has_missed(relay), self.unpromising.contains(relay));
+                let least = free().map(doubt).min();
+                let relay = free().filter(|relay| Some(doubt(*relay)) == least).choose(rng);
                 let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay, now));
                 self.consultant = node.map(|node| self.open(node, DialReason::SecondOpinion, now));
             }
@@ -78,6 +103,6 @@ impl Link {
 
     pub(super) fn stop_consulting(&mut self) {
         self.outputs.extend(self.consultant.take().map(|other| Output::Close { connection: other.id }));
-        self.questions.clear();
+        (self.questions, self.unpromising) = Default::default();
     }
 }

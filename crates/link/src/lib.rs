@@ -19,6 +19,7 @@ mod output;
 mod reasons;
 mod relays;
 mod roaming;
+mod saving;
 mod session;
 mod settling;
 mod shunning;
@@ -38,7 +39,7 @@ use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, RelaySet, Release, Time
 
 pub use self::arrivals::dismissal;
 use self::backoff::Backoff;
-use self::connection::Connection;
+use self::connection::{Connection, Disks};
 use self::gateways::Gateways;
 pub use self::output::{ConnectionId, Connectivity, Output};
 pub use self::reasons::{DialReason, MoveReason};
@@ -77,6 +78,8 @@ pub struct Link {
     /// The groups whose epoch a second relay is to be asked for, and when the last was added.
     questions: BTreeSet<GroupId>,
     consulted_at: Time,
+    /// Their nodes for the questions are said to be down, so they are dialled last.
+    unpromising: RelaySet,
     connections: u64,
     relays: Relays,
     roaming: roaming::Roaming,
@@ -153,8 +156,7 @@ impl Link {
 
     /// The relays that are in reach, and not turning records away.
     pub fn storing_relays(&self) -> RelaySet {
-        let swamped = self.word().map(|word| word.swamped).unwrap_or_default();
-        self.reachable().iter().filter(|relay| !swamped.contains(*relay)).collect()
+        self.in_use().map_or_else(|| self.reachable(), |own| own.signers(Disks::Any))
     }
 
     pub fn has_storing_majority(&self) -> bool {
@@ -177,6 +179,11 @@ impl Link {
             Some((node, reachable)) => Connectivity::Online { node, reachable },
             None => Connectivity::Offline,
         }
+    }
+
+    /// Whether no relay in the device's reach has a majority.
+    pub fn is_cut_off(&self) -> bool {
+        matches!(self.connectivity(), Connectivity::CutOff { .. })
     }
 
     pub fn latencies(&self) -> Latencies {
@@ -389,10 +396,7 @@ impl Link {
             Trouble::Late if has_strikes => session.note_stuck(now),
             Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
             Trouble::Stuck => session.note_stuck(now),
-            Trouble::Denied => {
-                session.settles_at = session.settles_at.min(now);
-                session.note_stuck(now);
-            }
+            Trouble::Withholding => session.note_withholding(now),
             // So that the device comes to rest if all are full, it leaves a relay twice only on that relay's own advice.
             Trouble::Full
                 if self.relays.strikes(session.connection.node.relay).is_avoided(now)

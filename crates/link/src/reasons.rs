@@ -93,9 +93,9 @@ impl Link {
         };
         match () {
             _ if self.is_overdue(now) && session.is_suspected => MoveReason::Warned,
-            _ if self.is_overdue(now) => MoveReason::Overdue,
+            _ if self.is_overdue(now) || self.is_mute(now) => MoveReason::Overdue,
             _ if session.connection.reach() > Condition::Ready => MoveReason::NoMajority,
-            _ if session.is_wrong(now) => MoveReason::Useless,
+            _ if session.is_wrong(now) || self.lacks_signers(now) => MoveReason::Useless,
             _ if session.is_stuck(now) => MoveReason::Stuck,
             _ if now < session.unwanted_until => MoveReason::SentAway,
             _ if session.condition(now) > Condition::Ready => MoveReason::Busy,

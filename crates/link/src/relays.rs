@@ -31,6 +31,8 @@ pub(super) struct Relays {
     doubts_at: Time,
     doubts: u32,
     pub looks: Looks,
+    /// Those that have said that they hear no majority, since the relay in use last heard one.
+    pub in_minority: RelaySet,
 }
 
 /// How often the use of a board has had the device look for a nearer relay in this place.
@@ -178,12 +180,17 @@ impl Relays {
     pub fn hear(&mut self, own: RelayId, word: &Pong, earlier: Option<Pong>) {
         // A relay without a majority may be the one that is cut off.
         let has_majority = word.reachable.len() >= MAJORITY;
+        if has_majority {
+            self.in_minority = RelaySet::default();
+        }
         let is_news = earlier.is_none_or(|earlier| !has_majority && earlier.reachable != word.reachable);
         self.known[own.index()].hearsay = None;
         for relay in own.others() {
             let fault = |word: &Pong| match word.reachable.contains(relay) {
                 true if word.swamped.contains(relay) => Some(Condition::Useless),
-                true => word.busy.contains(relay).then_some(Condition::Impaired),
+                true => {
+                    (word.busy.contains(relay) || word.slow.contains(relay)).then_some(Condition::Impaired)
+                }
                 false => Some(Condition::Silent),
             };
             let known = &mut self.known[relay.index()];

@@ -20,8 +20,8 @@ pub enum Trouble {
     Late,
     /// Tries in a row have come to nothing. It counts once the relay has had time to settle in.
     Stuck,
-    /// It says itself that a cell has no majority. No crowd explains that, so it counts even just after a failover.
-    Denied,
+    /// The same for something that edits wait for, and that takes no majority.
+    Withholding,
     /// The relay has no room.
     Full,
     /// The relay has done what no load explains.
@@ -53,6 +53,7 @@ pub(super) struct Session {
     pub excused_until: Time,
     /// When each complaint lapses.
     pub busy_until: Time,
+    pub suffers_until: Time,
     pub unwanted_until: Time,
     pub stuck_until: Time,
     pub wrong_until: Time,
@@ -77,6 +78,7 @@ impl Session {
             stays_until: Time::default(),
             excused_until: now,
             busy_until: now,
+            suffers_until: now,
             unwanted_until: now,
             stuck_until: now,
             wrong_until: now,
@@ -90,6 +92,13 @@ impl Session {
         if self.connection.reach() == Condition::Ready && now >= self.excused_until {
             self.stuck_until = now.max(self.settles_at) + GIVE_UP_AFTER;
         }
+    }
+
+    pub fn note_withholding(&mut self, now: Time) {
+        if self.connection.reach() == Condition::Ready {
+            return self.note_stuck(now);
+        }
+        (self.settles_at, self.stuck_until) = (self.settles_at.min(now), now + GIVE_UP_AFTER);
     }
 
     /// Each restart clears the timeouts that would show that the relay is stuck.
@@ -123,7 +132,9 @@ impl Session {
         let is_staying = self.connection.is_congested && now < self.stays_until;
         self.connection.reach().max(if self.is_wrong(now) {
             Condition::Useless
-        } else if self.is_stuck(now) || now < self.unwanted_until || now < self.busy_until && !is_staying {
+        } else if self.is_stuck(now) {
+            self.connection.reach_if_stuck()
+        } else if now < self.unwanted_until || now < self.busy_until && !is_staying {
             Condition::Impaired
         } else {
             Condition::Ready

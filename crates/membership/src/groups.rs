@@ -144,7 +144,7 @@ impl Groups {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.alarms.first().map(|(at, _)| *at)
+        self.touched.first().map(|_| Time(0)).or(self.alarms.first().map(|(at, _)| *at))
     }
 
     /// Advances each group that has had input or whose alarm has gone off.

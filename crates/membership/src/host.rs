@@ -36,6 +36,8 @@ pub trait Host {
     fn reachable(&self) -> RelaySet;
     /// Tries in a row have come to nothing at this relay.
     fn report_stuck(&mut self);
+    /// The same for an epoch that the relay has named. Edits wait for that, so it counts without a majority too.
+    fn report_withholding(&mut self);
     /// Keeps the device from going back to a relay that has lately failed it.
     fn stay_until(&mut self, until: Time);
     /// Until then, no late answer counts against the relay.

@@ -166,7 +166,7 @@ impl Membership {
         if self.shared.changes.has_unchecked {
             self.give_due_outcomes(host);
         }
-        self.shared.lookups.advance(host);
+        self.shared.lookups.advance(host).into_iter().for_each(|group| _ = self.groups.touch(group));
     }
 
     pub fn deadline(&self) -> Option<Time> {

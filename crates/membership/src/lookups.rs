@@ -52,6 +52,7 @@ struct InFlight {
     listed: BTreeMap<RelayId, Hash>,
     /// When a majority first knew no such user, and how often since.
     empty: Option<(Time, u32)>,
+    is_overdue: bool,
 }
 
 /// A majority's word, and the groups that wanted it. `None` while it is in doubt that the user exists.
@@ -128,11 +129,22 @@ impl Lookups {
         }
     }
 
-    pub fn advance(&mut self, host: &mut dyn Host) {
+    /// Whether no majority has answered in time.
+    pub fn is_overdue(&self, user: UserId) -> bool {
+        self.in_flight.get(&user).is_some_and(|lookup| lookup.is_overdue)
+    }
+
+    /// Returns the groups that want a lookup which has just become overdue.
+    pub fn advance(&mut self, host: &mut dyn Host) -> Vec<GroupId> {
+        let mut delayed = Vec::new();
         let room = MAX_IN_FLIGHT.saturating_sub(self.in_flight.len()).min(self.queued.len());
         self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::new(host, user))));
         for (user, lookup) in &mut self.in_flight {
+            let has_waited = lookup.retry.at() > Time::default() && lookup.listed.len() < MAJORITY;
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+                if has_waited && !std::mem::replace(&mut lookup.is_overdue, true) {
+                    delayed.extend(self.wanted_by.get(user).iter().flat_map(|wanters| &wanters.groups));
+                }
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                     host.report_stuck();
                 }
@@ -148,6 +160,7 @@ impl Lookups {
                 host.send(Request::Lookup { user: *user, nonce: lookup.nonce, breadth: lookup.breadth });
             }
         }
+        delayed
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -165,6 +178,7 @@ impl InFlight {
             received: vec![Listed::digest_of(&Records::default())],
             listed: BTreeMap::new(),
             empty: None,
+            is_overdue: false,
         }
     }
 

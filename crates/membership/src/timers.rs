@@ -30,6 +30,10 @@ pub const SCEPTICISM: Duration = Duration::from_secs(600);
 pub const GAP_CLOSED_WITHIN: Duration = Duration::from_secs(2);
 /// A directory that a committer has vetted with is asked for again, since a device may have been revoked meanwhile.
 pub const FRESH_FOR: Duration = Duration::from_secs(10);
+/// A revocation has been proposed with no lookup, and is not committed: the committer looks it up after all.
+pub const CLEARED_WITHIN: Duration = Duration::from_secs(1);
+/// It is left to relays again, since they can check a directory that is too large to look up.
+pub const PASSES_AGAIN_AFTER: Duration = Duration::from_secs(20);
 /// A device that is locked out and has been given no new leaf resets the group.
 pub const REJOIN_WAIT: Duration = Duration::from_millis(1500);
 /// That is put off at random by up to this for each seat, since a reset looks up every user.

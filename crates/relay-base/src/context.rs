@@ -61,6 +61,7 @@ pub struct Context {
     pub started: Time,
     /// It holds until the next tick, however late that is.
     pub health: Health,
+    pub has_slow_disk: bool,
     pub ladder: Ladder,
     /// The age of the oldest frame that has been put off for want of time. That time is nobody's silence.
     pub unread_for: Duration,

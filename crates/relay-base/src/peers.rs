@@ -227,6 +227,10 @@ impl Peers {
         self.all_answering(relay, |peer| !peer.health.can_store)
     }
 
+    pub fn has_slow_disks(&self, relay: RelayId) -> bool {
+        self.all_answering(relay, |peer| peer.troubles.has_slow_disk)
+    }
+
     /// Whether enough other relays are ready to save edits among themselves.
     pub fn can_do_without_this_node(&self) -> bool {
         self.strain_of_two().is_some()

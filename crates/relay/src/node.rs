@@ -96,6 +96,7 @@ impl<S: Store> Node<S> {
             calendar: Calendar::new(clock),
             started: clock.now,
             health: Health::default(),
+            has_slow_disk: false,
             ladder: Ladder::new(clock.now),
             unread_for: Duration::ZERO,
             rng: Rng::from_seed(config.seed),

@@ -42,7 +42,6 @@ fn team() -> (World, History, [Dev; 4], BoardId) {
 }
 
 #[test]
-#[should_panic(expected = "LateEdit")]
 fn an_editor_finds_the_two_sound_relays_beyond_three_whose_disks_hang() {
     let (mut world, mut history, [_, _, cat, _], board) = team();
     let hung = [2, 3, 4].map(relay);

@@ -250,6 +250,9 @@ pub struct Pong {
     pub round_trips_ms: [u16; RELAYS],
     /// Its date.
     pub unix_s: u64,
+    /// Those whose disks take a second or more for a write, or hang.
+    #[serde(default)]
+    pub slow: RelaySet,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]

@@ -163,7 +163,7 @@ pub struct Bequest {
     pub votes: Vec<(Shards, Incarnation)>,
 }
 
-/// Between the owner of a group and the owner of a user's directory, within one relay.
+/// Between the owner of a group and the owner of a user's directory. Only checks may go to another relay.
 /// The group rules give the encoded parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectoryMessage {

@@ -42,6 +42,8 @@ export type ErrorCode =
   | 'joining'
   | 'awaits-member'
   | 'awaits-restore'
+  | 'awaits-removal'
+  | 'awaits-key'
   | 'claimed'
   | 'syncing'
   | 'saving'

@@ -335,6 +335,7 @@ impl<D: Document> Content<D> {
             let was_kept = self.kept.relocate(arrival);
             if is_repeat && !was_kept {
                 self.residue.add_repeat(&mut core.context, arrival.place);
+                self.kept.note_repeat(arrival);
             }
             !(was_kept && self.place_bridged(core, arrival))
         });

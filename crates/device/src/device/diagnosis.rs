@@ -7,6 +7,7 @@ use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId, Topic};
 
 use super::Device;
 use crate::membership::{Error, GroupInfo, Status};
+use crate::obstacles::Obstacle;
 use crate::{Code, Connectivity, Document, Store};
 
 /// One reason why something waits.
@@ -124,9 +125,7 @@ impl<S: Store, D: Document> Device<S, D> {
             findings.extend(match self.core.context.refusals.by_board.get(&id) {
                 Some(refusal) => Some(finding(refusal.into(), refusal)),
                 None if !is_device_well || group.and_then(|info| self.diagnose_group(info)).is_some() => None,
-                None if unsaved > 0 => {
-                    Some(finding(Code::Saving, "edits or attachments are on their way to relays"))
-                }
+                None if unsaved > 0 => Some(self.diagnose_unsaved(id.group)),
                 None => Some(finding(Code::Syncing, "the board is being read")),
             });
         }
@@ -139,6 +138,21 @@ impl<S: Store, D: Document> Device<S, D> {
                 .push(finding(Code::RefusedWork, "some of this device's edits or attachments were refused"));
         }
         findings
+    }
+
+    fn diagnose_unsaved(&self, group: GroupId) -> Finding {
+        let for_key = |why| finding(Code::AwaitsKey, format!("edits wait, since {why}"));
+        match self.core.sealing_epoch(group) {
+            Err(Obstacle::OwnRemoval) => {
+                finding(Code::AwaitsRemoval, "edits wait for a removal that this device has asked for")
+            }
+            Err(Obstacle::NewerKey) => for_key("the device has heard of a key that it has yet to get"),
+            Err(Obstacle::UnsharedKey) => for_key("the relay or the recovery key lags behind the device"),
+            Ok(_) if self.outbox.awaits_second_opinion(group) => {
+                for_key("no second relay has said whether the key is the newest")
+            }
+            _ => finding(Code::Saving, "edits or attachments are on their way to relays"),
+        }
     }
 
     fn diagnose_group(&self, info: &GroupInfo) -> Option<Finding> {

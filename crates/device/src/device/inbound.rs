@@ -32,6 +32,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
         self.handle_progress(connection);
         self.core.context.carrier.note_frame(connection, frame.len(), self.core.context.clock.now);
+        self.core.context.link.note_frame(connection, frame.len());
         self.handle_messages(connection, frame, false);
     }
 
@@ -131,6 +132,11 @@ impl<S: Store, D: Document> Device<S, D> {
                         self.restart(&shards);
                     }
                 }
+                // A roll call may go through a second relay.
+                ToDevice::Witness(witness) if !matches!(witness.statement.topic, Topic::Intents(_)) => {
+                    self.handle_witness(witness)
+                }
+                message @ ToDevice::Unasked { .. } => self.handle_message(message),
                 ToDevice::Witness(witness)
                     if !context.link.is_session(connection) && witness.relay == node.relay =>
                 {

@@ -484,7 +484,10 @@ impl Queue {
                 continue;
             }
             let is_ready = match entry.is_verbatim() {
-                true => core.context.rows.is_durable(entry.ticket),
+                true => {
+                    core.context.rows.is_durable(entry.ticket)
+                        || core.context.own_removals.skips_store(self.topic)
+                }
                 false => clearance.key.is_some() && entry.rows.start < clearance.barrier,
             };
             if !is_ready || self.in_flight >= if self.is_careful { 1 } else { clearance.window } {

@@ -18,11 +18,11 @@ use super::timers::{
     BACKLOG_AFTER, CONSULT_AFTER, CONSULT_AGAIN_AFTER, HOLD_AFTER, LONGEST_HOLD_IN_QUEUE,
     SECOND_OPINION_WITHIN,
 };
+use crate::Store;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::holdings::{self, Answer};
-use crate::{Connectivity, Store};
 
 /// Of one queue.
 #[derive(Default)]
@@ -47,6 +47,8 @@ pub(super) struct Opinion {
     question: Option<Question>,
     /// The queues that wait for its answer.
     askers: Set<Topic>,
+    /// One of them seals nothing meanwhile.
+    is_holding: bool,
     /// A second relay is not asked again before then.
     consult_at: Time,
     /// When an overdue record was last seen to be still on its way to the own relay.
@@ -111,16 +113,18 @@ impl Queue {
         }
         let is_hopeless = is_overdue
             && (!has_majority || context.is_due(self.topic, question.insist_at + SECOND_OPINION_WITHIN));
-        if is_hopeless || matches!(context.link.connectivity(), Connectivity::CutOff { .. }) {
+        if is_hopeless || context.link.is_cut_off() {
             opinion.renew(context);
             return Hold::Nothing;
         }
         self.consult_if_due(context, opinion, board, since);
-        match unsigned_for {
+        let hold = match unsigned_for {
             _ if is_backlog => Hold::Everything,
             Some(time) if time >= HOLD_AFTER => Hold::Unsealed,
             _ => Hold::Nothing,
-        }
+        };
+        opinion.is_holding = hold != Hold::Nothing || opinion.is_holding && !is_first;
+        hold
     }
 
     pub fn first_unsealed(&self) -> Option<u64> {
@@ -231,7 +235,7 @@ impl Opinion {
             repeat_at: now + CONSULT_AFTER,
             ..Question::new(earlier.asked, now)
         };
-        self.question = self.question.take().map(anew);
+        (self.question, self.is_holding) = (self.question.take().map(anew), false);
     }
 
     /// Another relay has just named its epoch, or has had its time.
@@ -243,6 +247,10 @@ impl Opinion {
 }
 
 impl Outbox {
+    pub fn awaits_second_opinion(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|it| it.opinion.is_holding && it.opinion.question.is_some())
+    }
+
     /// The questions are about the group's intents, since a relay that is full or catching up bears no witness to a board.
     pub fn handle_answer<S: Store>(&mut self, core: &mut Core<S>, answer: &Answer) {
         if let Topic::Intents(group) = answer.holds.topic

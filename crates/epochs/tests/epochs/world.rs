@@ -269,8 +269,8 @@ impl World {
         (host.clock, host.answering) = (self.clock, answering);
         call(epochs, host);
         // No user has revoked anything.
-        while let Some((check, _)) = epochs.poll_question() {
-            epochs.handle_answer(host, check, Finding::Agrees);
+        while let Some((relay, check, _)) = epochs.poll_question() {
+            epochs.handle_answer(host, relay, check, Finding::Agrees);
         }
         while let Some(learned) = epochs.poll_learned() {
             for (session, (caller, is_member)) in host.sessions.clone() {

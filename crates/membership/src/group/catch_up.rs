@@ -201,8 +201,10 @@ impl Group {
             }
             let fruitless = catch_up.retry.attempts() - 1;
             let patience = if catch_up.offer.is_some() { FETCHES_PER_OFFER } else { FETCHES_PER_RELAY };
-            if fruitless > 0 && fruitless.is_multiple_of(patience) {
-                context.host.report_stuck();
+            match catch_up.offer {
+                _ if fruitless == 0 || !fruitless.is_multiple_of(patience) => {}
+                Some(_) => context.host.report_withholding(),
+                None => context.host.report_stuck(),
             }
             // By now a real epoch has reached every relay that is in touch with its source.
             if catch_up.offer.is_none() && fruitless >= FETCHES_PER_OFFER && !catch_up.may_seal() {

@@ -5,7 +5,7 @@
 
 use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{
-    Action, EpochValue, Error, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress,
+    Action, EpochValue, Error, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress, Roster,
     Transition,
 };
 use tessellate_wire::crypto::random_bytes;
@@ -22,6 +22,7 @@ use super::replica::Replica;
 use super::upkeep::WIDE_GAP_KEYS;
 use super::vetting::{Verdict, Vetting};
 use super::{Context, Group, ask};
+use crate::lookups::Lookups;
 use crate::timers::{REHEARSAL_DELAY, SLOWEST_COMMIT, TIME_PER_BYTE, VOTES_WITHIN};
 use crate::{Host, Status};
 
@@ -56,6 +57,8 @@ pub(super) struct Committer {
     turn: Option<Turn>,
     /// The device's latest value, with its slot.
     offered: Option<(u64, Value)>,
+    /// The intents that it was built from.
+    offered_intents: Set<IntentId>,
     /// Its committer can enter a checkpoint only from the epoch before, and so must not lose that one.
     may_offer_checkpoint: bool,
     /// Phase 2, held back until the member has been stored.
@@ -101,6 +104,7 @@ impl Committer {
             proposer: None,
             turn: None,
             offered: None,
+            offered_intents: Set::default(),
             may_offer_checkpoint: false,
             unsent: None,
             uploaded: None,
@@ -124,10 +128,28 @@ impl Committer {
     pub fn handle_doubt(&mut self, host: &dyn Host, value: Hash) {
         if self.has_offered(value) {
             self.vetting.handle_doubt();
-            (self.offered, self.unsent) = (None, None);
-            let proposer = self.proposer.as_mut().filter(|proposer| proposer.is_active());
-            proposer.into_iter().for_each(|proposer| proposer.begin(host.federation(), Claim::ZERO));
+            self.withdraw_offer(host);
         }
+    }
+
+    fn withdraw_offer(&mut self, host: &dyn Host) {
+        (self.offered, self.unsent) = (None, None);
+        let proposer = self.proposer.as_mut().filter(|proposer| proposer.is_active());
+        proposer.into_iter().for_each(|proposer| proposer.begin(host.federation(), Claim::ZERO));
+    }
+
+    /// An intent that needs a cell without a majority waits alone. Returns when to look for one again.
+    fn review_offer(&mut self, host: &dyn Host, roster: &Roster, lookups: &Lookups) -> Option<Time> {
+        let is_out = self.uploaded.is_some() && self.offered.as_ref()?.0 > roster.epoch();
+        let (intents, seat) = (&self.turn.as_ref().filter(|_| is_out)?.intents, self.seat());
+        let offered = || intents.iter().filter(|intent| self.offered_intents.contains(&intent.id()));
+        let again_at = self.vetting.note_proposed(roster, offered(), host.clock().now);
+        if offered().any(|intent| self.vetting.is_out_of_reach(intent, lookups))
+            && intents.iter().any(|intent| self.vetting.verdict(roster, intent, seat) == Verdict::Commit)
+        {
+            self.withdraw_offer(host);
+        }
+        again_at
     }
 
     pub fn has_turn(&self) -> bool {
@@ -242,6 +264,7 @@ impl Committer {
         let refuses = intents.first().is_some_and(|first| matches!(first.action(), Action::TurnAway(_)));
         let style = if may_refuse && refuses { Style::Plain } else { style };
         self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
+        self.offered_intents = intents.iter().map(Intent::id).collect();
         self.offered = build(host, member, &intents, style).map(|value| (slot, value));
         let propose = if is_early { Proposer::propose_early } else { Proposer::propose };
         match self.offered.as_ref().map(|(_, value)| propose(proposer, now, slot, value.hash())) {
@@ -339,6 +362,8 @@ impl Replica {
         for user in self.committer.vetting.open_cases(roster, &turn.intents, host.clock()) {
             context.lookups.want(user, roster.group());
         }
+        let review_at = self.committer.review_offer(host, roster, context.lookups);
+        let turn = self.committer.turn.as_ref()?;
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         let mut awaits_lookups = false;
         if !matches!(style, Style::Reset(_)) {
@@ -362,10 +387,14 @@ impl Replica {
                 return None;
             }
             awaits_lookups = verdicts.iter().all(|verdict| *verdict == Verdict::Wait);
+            // Relays space out ballots that come to nothing, and the next change would wait for that.
+            if turn.intents.iter().all(|intent| vetting.is_out_of_reach(intent, context.lookups)) {
+                return None;
+            }
         }
         self.committer.advance(host, &mut self.member, style, awaits_lookups);
         let rehearse_at = self.committer.use_the_wait(host, &mut self.member);
-        self.committer.excuse_the_link(host).into_iter().chain(rehearse_at).min()
+        self.committer.excuse_the_link(host).into_iter().chain(rehearse_at).chain(review_at).min()
     }
 }
 

@@ -152,6 +152,10 @@ impl Group {
                 Refused("a removal was asked for before the board was free of its deleted content".into());
             self.end_wish(context, id, self.wishes[&id].goal.refused(why));
         }
+        for id in ready.extract_if(.., |id| self.keeps_removal_waiting(context, *id)).collect::<Vec<_>>() {
+            let why = Refused("the user's removal was asked for before its keys could be looked up".into());
+            self.end_wish(context, id, self.wishes[&id].goal.refused(why));
+        }
         ready.retain(|id| match self.is_seating_needed(context, *id) {
             Some(false) => {
                 self.end_wish(context, *id, Part::Done);
@@ -191,6 +195,15 @@ impl Group {
             has_ended |= !self.wishes.contains_key(&id);
         }
         has_ended
+    }
+
+    /// Whether the wish waits for the directory of a user whose removal follows it. Edits wait for that removal.
+    fn keeps_removal_waiting(&self, context: &Context, id: u64) -> bool {
+        self.wishes[&id].goal.looks_up().is_some_and(|user| {
+            !self.directories.contains_key(&user)
+                && context.lookups.is_overdue(user)
+                && self.wishes.range(id..).any(|(_, later)| later.goal.removes(user))
+        })
     }
 
     /// That lets in no newcomer, since it gives way to any removal of the user that the device has yet to hear of.
@@ -406,11 +419,11 @@ impl Goal {
     }
 
     fn adds_whom_it_removes(&self, removal: &Goal) -> bool {
-        matches!(
-            (self, removal),
-            (Goal::Add { user, .. }, Goal::Act(Action::RemoveUser(removed) | Action::RemoveUserKeepingLinks(removed)))
-                if user == removed
-        )
+        matches!(self, Goal::Add { user, .. } if removal.removes(*user))
+    }
+
+    fn removes(&self, user: UserId) -> bool {
+        matches!(self, Goal::Act(Action::RemoveUser(it) | Action::RemoveUserKeepingLinks(it)) if *it == user)
     }
 
     /// Whether this later removal takes back an add or a link.

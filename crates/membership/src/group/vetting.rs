@@ -10,7 +10,8 @@ use tessellate_group::{Action, Directory, Intent, IntentId, Member, Premise, Ros
 use tessellate_wire::{Clock, DeviceId, Map, Set, Time, UserId};
 
 use crate::Host;
-use crate::timers::FRESH_FOR;
+use crate::lookups::Lookups;
+use crate::timers::{CLEARED_WITHIN, FRESH_FOR, PASSES_AGAIN_AFTER};
 
 const MAX_TURNED_AWAY: usize = 1024;
 
@@ -20,6 +21,8 @@ pub(super) struct Vetting {
     /// Relays have doubted a commit, so no admin is taken at its word any more.
     is_wary: bool,
     cases: Map<IntentId, Case>,
+    /// When each revocation that was left to relays was first proposed.
+    passed: Map<IntentId, Time>,
     /// The device that commits from a seat which is not its own.
     pub guest: Option<DeviceId>,
 }
@@ -60,8 +63,12 @@ impl Vetting {
     ) -> Vec<UserId> {
         let is_fresh = |date: u64| date.abs_diff(unix_s) < FRESH_FOR.as_secs();
         // A revocation gives nobody a key, so it can be left to relays. It must not wait for a swollen directory.
+        self.passed.retain(|_, at| now - *at < PASSES_AGAIN_AFTER);
+        let is_stalled =
+            |intent: &Intent| self.passed.get(&intent.id()).is_some_and(|at| now - *at >= CLEARED_WITHIN);
         let can_pass = |intent: &Intent| {
-            intent.looked_up_unix_s().is_some_and(is_fresh) || roster.author_premise(intent).is_some()
+            intent.looked_up_unix_s().is_some_and(is_fresh)
+                || roster.author_premise(intent).is_some() && !is_stalled(intent)
         };
         let intents: Vec<_> = intents.iter().filter(|intent| self.is_wary || !can_pass(intent)).collect();
         let wanted: Set<_> = intents.iter().map(|intent| intent.id()).collect();
@@ -89,6 +96,24 @@ impl Vetting {
                 case.answered_at.get_or_insert(now);
             }
         }
+    }
+
+    /// The intents are in the device's proposal. Returns when one of them may need its lookup after all.
+    pub fn note_proposed<'a>(
+        &mut self,
+        roster: &Roster,
+        intents: impl Iterator<Item = &'a Intent>,
+        now: Time,
+    ) -> Option<Time> {
+        let revocations = intents.filter(|intent| roster.author_premise(intent).is_some());
+        let due = revocations.map(|intent| *self.passed.entry(intent.id()).or_insert(now) + CLEARED_WITHIN);
+        due.filter(|at| now < *at).min()
+    }
+
+    /// Whether it needs a directory that no majority supplies, so that relays will not clear it either.
+    pub fn is_out_of_reach(&self, intent: &Intent, lookups: &Lookups) -> bool {
+        let mut unanswered = self.cases.get(&intent.id()).into_iter().flat_map(|case| &case.unanswered);
+        unanswered.any(|(_, premise)| lookups.is_overdue(premise.user()))
     }
 
     /// Whether a lookup is under way.

@@ -212,10 +212,8 @@ impl<S: Store> Owner<S> {
         }
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
-        let may_wait = match is_sibling {
-            true => matches!(message, PeerMessage::Directory(_)) || handover::is_for_handover(&message),
-            false => shares_shards,
-        };
+        let may_wait = matches!(message, PeerMessage::Directory(_))
+            || if is_sibling { handover::is_for_handover(&message) } else { shares_shards };
         if let Some(message) = if may_wait { self.unless_cold_message(from, message) } else { Some(message) }
         {
             self.handle_fetched_message(from, shares_shards, message);
@@ -260,9 +258,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Pong(pong) if from.relay == self.shared.cx.id.relay => {
                 self.shared.cx.calendar.handle_pong(from.relay, true, &pong)
             }
-            PeerMessage::Directory(message) if from.relay == self.shared.cx.id.relay => {
-                self.handle_directory_message(from, message)
-            }
+            PeerMessage::Directory(message) => self.handle_directory_message(from, message),
             PeerMessage::Bequeath(bequest) if is_sibling => self.handle_bequest(from, bequest),
             PeerMessage::Inherited(bequest) if is_sibling => self.handle_inherited(from, bequest),
             PeerMessage::ReadyToInherit { map_version } if is_sibling => {
@@ -313,7 +309,6 @@ impl<S: Store> Owner<S> {
             PeerMessage::Presence(message) => self.shared.handle_presence(from, message),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)
-            | PeerMessage::Directory(_)
             | PeerMessage::Bequeath(_)
             | PeerMessage::Inherited(_)
             | PeerMessage::ReadyToInherit { .. }
@@ -623,6 +618,7 @@ impl<S: Store> Owner<S> {
 
     fn report_health(&mut self) {
         let can_store = !self.reserve.is_reached() && !self.is_disk_stuck();
+        self.shared.cx.has_slow_disk = self.shared.when_synced.has_been_slow(self.shared.cx.now());
         self.shared.cx.health = self.vitals.health(&self.shared.cx.ladder, can_store);
         self.shared.cx.health.is_caught_up &= !self.reserve.has_left_gaps();
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();

@@ -1,6 +1,6 @@
 //! A device that has asked for a removal sends no edit under the old key while five relays are in reach, unless
-//! its calls for witnesses in the group's own cell have gone without a majority's answer for long enough, or two
-//! relays have said that it has none.
+//! its calls for witnesses in the group's own cell have gone without a majority's durable answer for long enough, two
+//! relays have said that it has none, or the removal has taken a minute.
 
 use std::time::Duration;
 
@@ -13,16 +13,25 @@ use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic};
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
 /// Through two relays or more, and through one.
-const UNANSWERED_CALLS: usize = 3;
-const UNANSWERED_CALLS_AT_ONE: usize = 15;
-/// A device waits 2 s, which begin a little before the call leaves it.
-const ANSWERED_WITHIN: Duration = Duration::from_millis(1900);
+const SILENCE: Duration = Duration::from_secs(6);
+const SILENCE_AT_ONE: Duration = Duration::from_secs(30);
+/// A relay counts once it has had a call for this long.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// The answer that completes a majority is seen as it leaves the gateway.
+const ON_ITS_WAY: Duration = Duration::from_millis(200);
+const FIRST_CALL_WITHIN: Duration = Duration::from_millis(1100);
+/// A device's waits begin a little before its call leaves it.
+const SLACK: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Removers {
     /// Each device's last removal of another user, and the epoch in which it asked.
     asked: Map<(Dev, GroupId), (ChangeId, u64)>,
+    /// When it first called the roll for that, or for an earlier one that it overlaps.
+    began: Map<(Dev, GroupId), Time>,
     calls: Map<(Dev, GroupId), Calls>,
+    excused_until: Map<(Dev, GroupId), Time>,
 }
 
 /// Those that no majority has answered since the device last had no removal under way.
@@ -61,10 +70,10 @@ impl Calls {
     fn show_no_majority(&self, now: Time) -> bool {
         let deniers: RelaySet =
             self.0.iter().filter(|call| call.is_denied).map(|call| call.through).collect();
-        let failed = self.0.iter().filter(|call| call.at + ANSWERED_WITHIN <= now);
-        let relays: RelaySet = failed.clone().map(|call| call.through).collect();
-        deniers.len() > 1
-            || failed.count() >= if relays.len() > 1 { UNANSWERED_CALLS } else { UNANSWERED_CALLS_AT_ONE }
+        let failed = self.0.iter().filter(|call| call.at + ANSWERED_WITHIN <= now + SLACK);
+        let relays: RelaySet = failed.map(|call| call.through).collect();
+        let silence = if relays.len() > 1 { SILENCE } else { SILENCE_AT_ONE };
+        deniers.len() > 1 || self.0.first().is_some_and(|call| call.at + silence <= now + SLACK)
     }
 }
 
@@ -83,6 +92,7 @@ impl Removers {
             let earlier = self.asked.get(&(device, group));
             if earlier.is_none_or(|(earlier, _)| !is_waiting_removal(core, *earlier)) {
                 self.calls.remove(&(device, group));
+                self.began.remove(&(device, group));
             }
             self.asked.extend(membership.group(group).map(|info| ((device, group), (change, info.epoch))));
         }
@@ -97,6 +107,10 @@ impl Removers {
             ) => {
                 if let Some((calls, through)) = self.calls_about(device, *topic).zip(gateway.relay()) {
                     calls.see_call(*nonce, *relays, through, now);
+                    topic
+                        .group()
+                        .into_iter()
+                        .for_each(|it| _ = self.began.entry((device, it)).or_insert(now));
                 }
             }
             (Message::ToDevice(ToDevice::Unasked { topic, nonce, relays }), _, Place::Device(device)) => {
@@ -109,12 +123,17 @@ impl Removers {
     }
 
     /// A witness that a liar withholds answers no call.
-    pub fn see_passed_on(&mut self, packet: &Packet) {
+    pub fn see_passed_on(&mut self, packet: &Packet, now: Time) {
         if let (Message::ToDevice(ToDevice::Witness(witness)), Place::Device(device)) =
             (&packet.message, packet.to)
+            && witness.statement.is_durable
             && let Some(calls) = self.calls_about(device, witness.statement.topic)
         {
+            let was_excused = calls.show_no_majority(now);
             calls.see_answer(witness.statement.nonce, witness.relay);
+            if let Some(group) = witness.statement.topic.group().filter(|_| was_excused) {
+                self.excused_until.insert((device, group), now + ON_ITS_WAY);
+            }
         }
     }
 
@@ -132,6 +151,8 @@ impl Removers {
         if let Some(&(change, asked_in)) = self.asked.get(&(device, group))
             && matches!(core.connectivity(), Connectivity::Online { reachable, .. } if reachable.len() == 5)
             && self.calls.get(&(device, group)).is_none_or(|calls| !calls.show_no_majority(now))
+            && self.excused_until.get(&(device, group)).is_none_or(|until| *until <= now)
+            && self.began.get(&(device, group)).is_none_or(|at| now + FIRST_CALL_WITHIN < *at + LONGEST_WAIT)
         {
             assert!(
                 epoch > asked_in || !is_waiting_removal(core, change),

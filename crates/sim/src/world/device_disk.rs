@@ -16,6 +16,8 @@ pub struct DeviceDisk {
     /// How many of those the sync in progress covers.
     syncing: usize,
     pub(super) writes_until_failure: Option<u32>,
+    /// No sync ends, as in a browser whose storage is full.
+    pub(super) is_full: bool,
     /// Every value that was ever written.
     pub(super) history: Vec<u8>,
     /// Whether content takes time to load. Otherwise it is at hand as soon as it is asked for.

@@ -216,6 +216,9 @@ impl World {
     }
 
     pub(super) fn finish_sync(&mut self, device: Dev) {
+        if self.handsets[device.0].core.as_mut().is_some_and(|core| core.store_mut().is_full) {
+            return;
+        }
         self.feed_device(device, |core| {
             core.store_mut().finish_sync();
             core.handle_synced();

@@ -187,6 +187,11 @@ impl World {
         }
     }
 
+    /// None of the device's syncs ends from now on.
+    pub fn fill_store(&mut self, device: Dev) {
+        self.feed_device(device, |core| core.store_mut().is_full = true);
+    }
+
     /// The device's store refuses every write after this many more, until the device is started again.
     pub fn fail_store(&mut self, device: Dev, writes: u32) {
         self.feed_device(device, |core| core.store_mut().writes_until_failure = Some(writes));

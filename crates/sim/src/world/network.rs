@@ -204,7 +204,7 @@ impl World {
                 }
             }
             if !is_dropped {
-                self.checks.removers.see_passed_on(&packet);
+                self.checks.removers.see_passed_on(&packet, self.now);
             }
             if original.is_some_and(|original| copies != 1 || original != packet.message) {
                 self.note(format_args!("    tampered: {copies} of {}", Brief(&packet.message)));

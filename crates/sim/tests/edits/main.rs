@@ -60,6 +60,7 @@ mod offline_adds;
 mod old_keys;
 mod one_relay;
 mod opening;
+mod outages;
 mod outbox;
 mod overlaps;
 mod overload;

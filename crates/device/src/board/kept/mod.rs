@@ -19,6 +19,9 @@ use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
 use crate::sealing::{edits_of, parse_authored};
 
+/// Looking through so many records takes less time than checking a signature.
+const LOOK_BACK: usize = 1024;
+
 pub(super) struct Kept {
     board: BoardId,
     records: VecDeque<Merged>,
@@ -48,6 +51,8 @@ struct Merged {
     digest: Hash,
     /// Where it was last read. `None` if it was bridged, or that log has turned out to tell another story.
     place: Option<Place>,
+    /// Where it has also been read, as when its author has sent it through two relays.
+    repeat: Option<Place>,
     lost_in: Option<u64>,
 }
 
@@ -108,7 +113,8 @@ impl Kept {
     pub fn first_unless(&self, start: u64, mut passes: impl FnMut(Place) -> bool) -> u64 {
         let mut later = self.records.range(self.records.partition_point(|merged| merged.serial < start)..);
         let fails = |merged: &&Merged| {
-            self.orphans.contains_key(&merged.digest) || !merged.place.is_some_and(&mut passes)
+            self.orphans.contains_key(&merged.digest)
+                || !merged.place.into_iter().chain(merged.repeat).any(&mut passes)
         };
         later.find(fails).map_or(self.next_serial, |merged| merged.serial)
     }
@@ -129,9 +135,8 @@ impl Kept {
         self.add(cursor, arrival.digest, arrival.record, Some(arrival.place), sequence);
     }
 
-    /// Looks no further back than takes less time than checking a signature.
     pub fn has_lately_merged(&self, digest: &Hash) -> bool {
-        self.records.iter().rev().take(1024).any(|merged| merged.digest == *digest)
+        self.records.iter().rev().take(LOOK_BACK).any(|merged| merged.digest == *digest)
     }
 
     /// Returns whether an orphan has been delivered.
@@ -145,9 +150,24 @@ impl Kept {
         true
     }
 
+    /// The next relay may have the record in this place only, and would not deliver it again.
+    pub fn note_repeat(&mut self, arrival: &Arrival) {
+        let mut latest = self.records.iter_mut().rev().take(LOOK_BACK);
+        if let Some(merged) = latest.find(|merged| merged.digest == arrival.digest && merged.place.is_some())
+        {
+            merged.repeat = Some(arrival.place);
+        }
+    }
+
     pub fn handle_retreat(&mut self, cursor: &Cursor, has_conflicted: bool) {
         for merged in &mut self.records {
-            if merged.place.is_some_and(|place| !cursor.has_read(place)) {
+            merged.repeat.take_if(|place| !cursor.has_read(*place));
+            if merged.place.is_none_or(|place| cursor.has_read(place)) {
+                continue;
+            }
+            if merged.repeat.is_some() {
+                (merged.place, self.are_rows_outdated) = (merged.repeat.take(), true);
+            } else {
                 merged.place.take_if(|_| has_conflicted);
                 self.orphans.insert(merged.digest, merged.serial);
                 self.missed_at = None;
@@ -156,7 +176,7 @@ impl Kept {
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
-        let places = self.records.iter_mut().filter_map(|merged| merged.place.as_mut());
+        let places = self.records.iter_mut().flat_map(|it| it.place.iter_mut().chain(&mut it.repeat));
         places.for_each(|(log, _)| renaming.apply(log));
         self.are_rows_outdated = true;
     }
@@ -207,6 +227,7 @@ impl Kept {
         is_covered: impl Fn(Place) -> bool,
     ) {
         for merged in &mut self.records {
+            merged.repeat = None;
             // An earlier snapshot may have raised `sequence` past the record's last edit.
             let edits = parse_authored(&merged.record).and_then(|record| edits_of(&record));
             let sequence = edits.map_or(merged.sequence, |edits| merged.sequence.min(edits.last().sequence));
@@ -239,6 +260,7 @@ impl Kept {
             record,
             digest,
             place,
+            repeat: None,
             lost_in: None,
         });
         self.next_serial += 1;

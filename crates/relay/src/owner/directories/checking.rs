@@ -11,9 +11,9 @@ use crate::owner::serving::lookup::Purpose;
 impl<S: Store> Owner<S> {
     /// Passes on the acceptor's questions.
     pub(in crate::owner) fn ask_directories(&mut self) {
-        while let Some((check, assumptions)) = self.shared.epochs.poll_question() {
+        while let Some((relay, check, assumptions)) = self.shared.epochs.poll_question() {
             let message = DirectoryMessage::Check { check, assumptions: encode(&assumptions).into() };
-            self.tell_own_node(self.own_node_for(Topic::Keys(check.user).shard()), message);
+            self.tell_node(self.shared.cx.federation.owner(relay, Topic::Keys(check.user).shard()), message);
         }
     }
 
@@ -41,6 +41,6 @@ impl<S: Store> Owner<S> {
         } else {
             Finding::Disagrees
         };
-        self.tell_own_node(asker, DirectoryMessage::Checked { check, finding });
+        self.tell_node(asker, DirectoryMessage::Checked { check, finding });
     }
 }

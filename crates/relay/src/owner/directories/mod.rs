@@ -9,7 +9,7 @@ use tessellate_group::{Directory, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{DirectoryMessage, Lane, PeerMessage};
-use tessellate_wire::{GroupId, NodeId, Shard, Topic, UserId, decode, encode};
+use tessellate_wire::{GroupId, NodeId, Topic, UserId, decode, encode};
 
 use self::carrying::is_carried;
 use super::Owner;
@@ -22,19 +22,16 @@ impl<S: Store> Owner<S> {
                 decode(&assumptions).into_iter().for_each(|assumed| self.start_check(from, check, assumed))
             }
             DirectoryMessage::Checked { check, finding } => {
-                self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, finding))
+                self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, from.relay, check, finding))
             }
+            DirectoryMessage::Carry { .. } if from.relay != self.shared.cx.id.relay => {}
             DirectoryMessage::Carry { user, invited, revocations } => {
                 self.carrying.start_round(&mut self.shared.store, user, invited, revocations)
             }
         }
     }
 
-    fn own_node_for(&self, shard: Shard) -> NodeId {
-        self.shared.cx.federation.owner(self.shared.cx.id.relay, shard)
-    }
-
-    fn tell_own_node(&mut self, to: NodeId, message: DirectoryMessage) {
+    fn tell_node(&mut self, to: NodeId, message: DirectoryMessage) {
         match to == self.shared.cx.id {
             true => self.handle_peer(to, PeerMessage::Directory(message)),
             false => self.shared.cx.send(to, Lane::Control, &PeerMessage::Directory(message)),
@@ -84,7 +81,7 @@ impl<S: Store> Owner<S> {
             let is_its = |group: &GroupId| federation.owner(relay, group.shard()) == node;
             let invited = invitations.iter().copied().filter(is_its).collect();
             let revocations = encode(&revocations).into();
-            self.tell_own_node(node, DirectoryMessage::Carry { user, invited, revocations });
+            self.tell_node(node, DirectoryMessage::Carry { user, invited, revocations });
         }
     }
 

@@ -78,7 +78,7 @@ pub(in crate::owner) enum Purpose {
         silent: RelaySet,
     },
     InboxFetch(InboxFetch),
-    /// `asker` is the node of this relay that owns the group.
+    /// `asker` is a node that owns the group.
     Check {
         asker: NodeId,
         check: DirectoryCheck,

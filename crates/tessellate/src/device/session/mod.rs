@@ -284,6 +284,8 @@ impl Session {
             Code::Joining,
             Code::AwaitsMember,
             Code::AwaitsRestore,
+            Code::AwaitsRemoval,
+            Code::AwaitsKey,
         ];
         let finding = self.client.diagnose()?.into_iter().find(|finding| causes.contains(&finding.code));
         Ok(finding.map_or("the relays did not finish in time".into(), |finding| finding.message))
