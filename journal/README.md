@@ -131,6 +131,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 
 ## Failures
 
+- [Every doubt has an end](every-doubt-has-an-end.md)
 - [One chooser, and a standby](one-chooser.md)
 - [Choosing a relay in a crowd](crowds-and-queues.md)
 - [Controlling flow at the sender](flow-control.md)

@@ -453,6 +453,12 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Stalls
 
+- [A remover saved nothing while a needed disk hung](remover-waits-for-hung-disks.md)
+- [A remover's edits waited 7 s while three relays were frozen](remover-waits-for-frozen-relays.md)
+- [With full storage, a removal stopped every later edit](full-store-and-a-removal-stop-edits.md)
+- [One cell's outage blocked groups in another](one-cell-blocks-another.md)
+- [A device stayed at a relay that could not save its edits](device-stays-where-it-cannot-save.md)
+- [An edit that built on a colleague's waited after a one-way cut](answer-waits-after-a-one-way-cut.md)
 - [Sign-ins that came together never ended, and kept strangers' changes waiting](sign-ins-collapse-consensus.md)
 - [Editors waited over 3 s at an empty relay after an outage](editors-wait-at-an-empty-relay.md)
 - [A thousand links or versions at once froze a device](bursts-of-calls-freeze-a-device.md)
