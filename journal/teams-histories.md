@@ -56,6 +56,8 @@ With the first fixes of 0.9 in, 24 of seeds 0 to 299 failed, and 48 of the fresh
 | 1 | So does one on a follower. | The testers' bug, whose fix had not landed. |
 | 1 | A deleted account brings its group back. | Its device can still commit an undeletion. |
 
+One or two seeds of each row were traced, and the rest were sorted by their findings' text.
+The check that a removal holds came later, and failed in two of 250 seeds. In both, an admin removes a user from a half-made group, and the detach adds that user again. `a_detach_does_not_undo_a_removal_from_its_half_made_group`
 One more finding was the check's own mistake, which did not know that a group gets a new admin if its last ones delete their accounts.
 
 ## The private loops

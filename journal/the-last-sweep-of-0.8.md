@@ -67,3 +67,15 @@ Of the seeds from 950,000,000 to 950,012,999, **ten failed**, and none is traced
 | 950008929 | **A remover sends an edit under the old key,** with no liar. It is a resend, made while the removal's commit is under way. | No | No |
 
 Nine of them fail on 30293ce5 too, so its 7,000 clean seeds were probably luck.
+
+## Traced later
+
+These all still replay on the product's logic of e94c237c. Three seeds from a later sweep of it are added.
+
+| Seeds | What the trace shows |
+|---|---|
+| 770001717 | A device loops within a turn. That is [fixed](bugs/share-spins-on-a-put-off-board.md). |
+| 770004047 | The admin has fled a relay that goes on lying, and returns to it 18 s later because it is nearest. Its change then waits there for another 20 s. |
+| 770001014, 950000794 | The admin's line carries 64 kbit/s one way or both. A minute after the faults it is still reading or sending the boards and snapshots that its add needs. |
+| 950000004, 950004069, 950004737 | The device that is late has such a line too. Nothing more is known. |
+| 950006180, 950008997, 950011577, 950006717, 950012831 | Not traced. The last has neither a liar nor a narrow line. |

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tessellate_device::membership::{Asked, Change, Role};
 use tessellate_sim::{Ask, Dev, Finding, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
-use tessellate_wire::BoardId;
+use tessellate_wire::{BoardId, GroupId};
 
 /// Open bugs cause these, and each has a script below that is expected to fail.
 fn is_known(finding: &Finding) -> bool {
@@ -11,6 +11,7 @@ fn is_known(finding: &Finding) -> bool {
         Harm::BackupRepeatsChange | Harm::LeakToRemovedUser | Harm::LateEdit => true,
         Harm::LostValue | Harm::LostFile => finding.what.starts_with("nobody has asked to delete"),
         Harm::LostVersion => !finding.what.starts_with("its board was purged"),
+        Harm::RemovalDoesNotHold => finding.what.starts_with("its user is back in the board's group"),
         _ => false,
     }
 }
@@ -39,6 +40,18 @@ fn team() -> (World, History, [Dev; 4], BoardId) {
     world.run_for(ms(3_000));
     let history = History::begin(&mut world, space);
     (world, history, users, board)
+}
+
+fn await_members_of_new_group(world: &mut World, detacher: Dev, space: GroupId) -> GroupId {
+    let new = |world: &World| {
+        world.device(detacher).membership().groups().map(|it| it.group).find(|it| *it != space)
+    };
+    world.run_until("the new group has members", |world| {
+        new(world).is_some_and(|new| {
+            world.act(detacher, |core| core.with_membership(|it, host| it.members(host, new))).len() == 3
+        })
+    });
+    new(world).unwrap()
 }
 
 #[test]
@@ -74,11 +87,7 @@ fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the
     history.save_version(&mut world, bob, board);
     history.pass(&mut world, ms(5_000));
     history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
-    world.run_until("the new group has members", |world| {
-        let groups = Vec::from_iter(world.device(ann).membership().groups().map(|info| info.group));
-        let members = |group| world.act(ann, |core| core.with_membership(|it, host| it.members(host, group)));
-        groups.into_iter().map(members).filter(|members| members.len() == 3).count() == 2
-    });
+    await_members_of_new_group(&mut world, ann, space);
     world.isolate(ann);
     for change in [Change::Remove { user }, Change::Add { users: vec![user], role: Role::Editor }] {
         history.ask(&mut world, bob, Ask::Change(space, change));
@@ -120,5 +129,19 @@ fn a_detach_that_is_given_up_deletes_nothing_that_its_own_device_saves_meanwhile
     world.run_until("it gives up", |world| doomed(world).is_some());
     let own = doomed(&world).unwrap().first_board();
     history.write(&mut world, bob, own);
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "RemovalDoesNotHold")]
+fn a_detach_does_not_undo_a_removal_from_its_half_made_group() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    // The copy takes a few seconds.
+    world.act(ann, |core| core.add_attachment(board, &[7; 200_000])).unwrap();
+    history.pass(&mut world, ms(3_000));
+    world.narrow(ann, 500, 500);
+    history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
+    let (own, user) = (await_members_of_new_group(&mut world, ann, board.group), world.user(bob));
+    history.ask(&mut world, ann, Ask::Change(own, Change::Remove { user }));
     history.assert_sound(&mut world);
 }

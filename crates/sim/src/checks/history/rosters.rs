@@ -102,7 +102,12 @@ impl History {
                 let left = groups.find(|group| rosters.roles_in(**group).contains_key(&user));
                 let left =
                     left.filter(|_| !(has_owner_changed && matches!(call.ask, Ask::Offboard { .. })))?;
-                Some(format!("its user is in {left:?} after {call:?}"))
+                let is_own =
+                    *left != self.space && matches!(call.ask, Ask::Change(group, _) if group == *left);
+                Some(format!(
+                    "its user is {} {left:?} after {call:?}",
+                    if is_own { "back in the board's group" } else { "in" }
+                ))
             });
         self.report(Harm::RemovalDoesNotHold, wrong);
     }
