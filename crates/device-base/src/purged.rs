@@ -76,7 +76,9 @@ impl Purged {
         for table in Table::BYTES.filter(|table| Table::CONTENT.iter().all(|it| *it as u8 != *table)) {
             for key in rows.keys(&[&[table][..], &group.0].concat()) {
                 if let Some(board) = parse_board(&key).filter(|board| doomed.contains(board)) {
-                    stored.extend((table != Table::Listed as u8).then_some(board));
+                    stored.extend(
+                        (table != Table::Listed as u8 && table != Table::Trash as u8).then_some(board),
+                    );
                     rows.delete(key);
                 }
             }

@@ -86,6 +86,12 @@ impl Moves {
         self.by_group.contains_key(&group)
     }
 
+    pub fn space_followed_by(&self, group: GroupId) -> Option<GroupId> {
+        let is_followed =
+            |moves: &tessellate_group::Moves| moves.values().any(|it| it.to == group && it.inherit.is_some());
+        self.by_group.iter().filter(|(_, moves)| is_followed(moves)).map(|(space, _)| *space).min()
+    }
+
     pub fn note(&mut self, rows: &mut Rows<impl Store>, group: GroupId, moves: &tessellate_group::Moves) {
         if self.by_group.get(&group).map_or(!moves.is_empty(), |known| known != moves) {
             rows.put(Table::Moves.of(&group), moves);

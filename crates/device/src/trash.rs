@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{BoardId, GroupId, Time, decode};
 
 use crate::Store;
-use crate::membership::{Purge, Refused};
+use crate::membership::{ChangeId, Purge, Refused};
 use crate::rows::{Rows, Table, parse_board};
 use crate::timers::TRASH_STANDS;
 
@@ -14,8 +14,9 @@ use crate::timers::TRASH_STANDS;
 pub(crate) struct Trash {
     /// A group's purges are signed one at a time.
     pub checks: BTreeMap<GroupId, (Purge, PurgeCheck)>,
-    /// Each with the date of the call.
-    pub untrashing: BTreeMap<BoardId, u64>,
+    pub untrashing: BTreeMap<BoardId, Reminder>,
+    /// Then no change can commit, so one that has been asked for holds up no wait for edits.
+    pub is_cut_off: bool,
     /// The groups whose index is being synced for those.
     pub syncing: Vec<GroupId>,
 }
@@ -33,21 +34,21 @@ pub(crate) enum PurgeCheck {
 }
 
 /// A row of [`Table::Trash`].
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Reminder {
     /// The app took the board out at this date, when the device may not have read that it was put in.
-    Untrash { unix_s: u64 },
-    /// It has stopped a purge by coming back. So it stops a repeat too, until it is in the trash again.
-    Spared,
+    Untrash { unix_s: u64, has_found_mark: bool },
+    /// The app has asked to purge it from the trash. If it comes back, that stops every repeat too.
+    Bound,
+    /// The device has deleted its marks. Once that is saved, this change stops any purge that is on its way.
+    Returning(Option<ChangeId>),
 }
 
 impl Trash {
     pub fn load(rows: &Rows<impl Store>) -> Trash {
         let reminders = rows.scan_bytes(&Table::Trash.key()).into_iter();
-        let untrashing = reminders.filter_map(|(key, row)| match decode(&row).ok()? {
-            Reminder::Untrash { unix_s } => Some((parse_board(&key)?, unix_s)),
-            Reminder::Spared => None,
-        });
+        let reminders = reminders.filter_map(|(key, row)| Some((parse_board(&key)?, decode(&row).ok()?)));
+        let untrashing = reminders.filter(|(_, reminder)| *reminder != Reminder::Bound);
         Trash { untrashing: untrashing.collect(), ..Trash::default() }
     }
 
@@ -64,7 +65,23 @@ impl Trash {
 
     /// They are unsaved work on the group's index.
     pub fn count_untrashing(&self, id: BoardId) -> usize {
-        if id == id.group.index() { self.untrashing.range(id.group.boards()).count() } else { 0 }
+        let counts = |it: &Reminder| !(self.is_cut_off && matches!(it, Reminder::Returning(Some(_))));
+        if id == id.group.index() { self.reminders(id.group).filter(|(_, it)| counts(it)).count() } else { 0 }
+    }
+
+    pub fn reminders(&self, group: GroupId) -> impl Iterator<Item = (BoardId, Reminder)> {
+        self.untrashing.range(group.boards()).map(|(id, reminder)| (*id, *reminder))
+    }
+
+    /// Whether the device has deleted a mark of it, and has yet to see that through.
+    pub fn was_taken_out(&self, id: BoardId) -> bool {
+        self.untrashing
+            .get(&id)
+            .is_some_and(|it| !matches!(it, Reminder::Untrash { has_found_mark: false, .. }))
+    }
+
+    pub fn seeks_marks(&self, group: GroupId) -> bool {
+        self.reminders(group).any(|(_, it)| matches!(it, Reminder::Untrash { .. }))
     }
 
     /// Those that have such work, with repeats.
@@ -74,8 +91,8 @@ impl Trash {
 
     pub fn remind(&mut self, rows: &mut Rows<impl Store>, board: BoardId, reminder: Option<Reminder>) {
         match reminder {
-            Some(Reminder::Untrash { unix_s }) => self.untrashing.insert(board, unix_s),
-            _ => self.untrashing.remove(&board),
+            Some(Reminder::Bound) | None => self.untrashing.remove(&board),
+            Some(reminder) => self.untrashing.insert(board, reminder),
         };
         let key = Table::Trash.of_board(board);
         match reminder {

@@ -100,6 +100,11 @@ pub enum Action {
     Notice(bool),
     /// Any member, with the end of its own account. Makes it a viewer until another member has removed it.
     Retire(Box<Revocation>),
+    /// Admins. Tells the group of a detached board which roles its space gives these users. See [`crate::Inheritance`].
+    /// What was done by hand to the `offboarded` is forgotten, since an owner removes them from each of its groups itself.
+    Inherit { as_of: crate::AsOf, roles: Vec<(UserId, Option<Role>)>, offboarded: Vec<UserId> },
+    /// Admins and editors. Says that a board has left the trash, which stops the purges that were asked for before.
+    BringBack,
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

@@ -55,9 +55,9 @@ pub use premise::{Assumption, Premise};
 pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
-    Access, AccessChange, DELETED_KEPT_S, Effect, GOING_REMEMBERED_S, Invite, MAX_BOARDS_PER_PURGE,
-    MAX_MOVES, Move, Moves, Payer, Progress, Purged, Roster, Seat, SeatKind, Subject, Transition, Unseen,
-    WriteRight, can_be_purged, has_room_for_key, rules_in_use,
+    Access, AccessChange, AsOf, DELETED_KEPT_S, Effect, Inheritance, Invite, MAX_BOARDS_PER_PURGE, MAX_MOVES,
+    MAX_ROLES_PER_INHERIT, Move, Moves, Payer, Progress, Purged, Roster, Seat, SeatKind, Subject, Transition,
+    Unseen, WriteRight, can_be_purged, has_room_for_key, role_after, rules_in_use,
 };
 pub use value::{EpochHeader, EpochValue};
 

@@ -64,6 +64,8 @@ pub enum Asked {
     DetachBoard {
         board: tessellate_wire::BoardKey,
     },
+    /// Making sure that no earlier purge erases the boards that the device has taken out of the trash.
+    BringBack,
 }
 
 impl ChangeInfo {

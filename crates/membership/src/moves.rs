@@ -1,9 +1,12 @@
 //! What the device needs of its groups in order to detach or purge a board.
 
+use std::collections::BTreeMap;
+
 use tessellate_group::{Action, MAX_MOVES, Roster};
 use tessellate_wire::{BoardId, BoardKey, GroupId, Hash, Map, UserId};
 
 use super::group::Goal;
+use super::heritage::starting;
 use super::{Asked, ChangeId, Committed, Error, Event, Host, Membership, Refused, Role};
 
 /// One that is about to be signed.
@@ -44,6 +47,35 @@ impl Membership {
     ) -> Result<ChangeId, Error> {
         let goal = Goal::Act(Action::Detach { board, to, inherit, members });
         self.pursue(host, space, Asked::Detach { to }, [goal])
+    }
+
+    /// Tells a new group which roles its members inherit. There is no change once it knows, or if its rules are too old.
+    pub fn start_inheriting(
+        &mut self,
+        host: &mut impl Host,
+        to: GroupId,
+        roles: &BTreeMap<UserId, Role>,
+    ) -> Result<Option<ChangeId>, Error> {
+        let actions = self.roster(host, to).map(|roster| starting(roster, roles)).unwrap_or_default();
+        let goals = (!actions.is_empty()).then(|| actions.into_iter().map(Goal::Act));
+        goals.map(|goals| self.pursue(host, to, Asked::Detach { to }, goals)).transpose()
+    }
+
+    /// Stops the purges that were asked for before. There is no change if the group's rules are too old for that.
+    pub fn bring_back(&mut self, host: &mut impl Host, group: GroupId) -> Option<ChangeId> {
+        self.roster(host, group).filter(|roster| roster.is_on_seventh())?;
+        self.pursue(host, group, Asked::BringBack, [Goal::Act(Action::BringBack)]).ok()
+    }
+
+    /// Lists that a purge has come first.
+    pub fn report_not_brought_back(&mut self, host: &mut impl Host, board: BoardId) {
+        let why = Refused(format!("the board has been purged before it was out of the trash: {board}"));
+        self.shared.events.extend(self.shared.changes.report_refused(
+            host,
+            Some(board.group),
+            Asked::BringBack,
+            why,
+        ));
     }
 
     /// The epoch since which each user has been a member.

@@ -188,6 +188,7 @@ impl Membership {
             || self.first_replacement().is_some()
             || self.is_ending_in(group) && !self.has_change_behind_edits(group)
             || self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), true))
+            || self.is_closing_follower(group)
     }
 
     /// The oldest change to the user's devices that is to shut someone out, and that the groups have yet to be told of.
@@ -220,6 +221,7 @@ impl Membership {
     /// Whether that is so only for changes to the user's devices, which need its directory too.
     pub fn is_only_revoking(&self, group: GroupId) -> bool {
         self.is_shutting_out(group)
+            && !self.is_closing_follower(group)
             && !self.groups.get(group).is_some_and(|group| group.is_shutting_out(self.identity(), false))
     }
 

@@ -1,6 +1,7 @@
 //! The store's version, and converting an earlier release's store when it is first opened.
 
 mod charter;
+mod followings;
 
 use std::collections::BTreeSet;
 
@@ -54,6 +55,7 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
     if found < WITH_OUTERS {
         note_subdocuments(rows);
     }
+    followings::convert(rows);
     rows.set_version(STORE_VERSION);
     Ok(())
 }

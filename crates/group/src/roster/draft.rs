@@ -219,6 +219,9 @@ impl<'a> Draft<'a> {
         if let Some(fourth) = self.roster.standing.fourth.as_mut().filter(|_| applied.is_ok()) {
             fourth.renewals.merge(&intent.renewals);
         }
+        if applied.is_ok() {
+            self.settle_inheritance(intent.action());
+        }
         let outcome = match applied {
             Ok(left_out) => Outcome::Committed { left_out },
             Err(reason) => Outcome::Refused(reason),
@@ -408,6 +411,10 @@ impl<'a> Draft<'a> {
             }
             Action::Notice(stands) => self.give_notice(author, *stands)?,
             Action::Retire(end) => self.retire(author, end)?,
+            Action::Inherit { as_of, roles, offboarded } => {
+                self.inherit(author, *as_of, roles, offboarded)?
+            }
+            Action::BringBack => self.bring_back(author)?,
             Action::Adopt(board) => self.adopt(author, *board)?,
             Action::EndFollowing(follower) => self.end_following(author, *follower)?,
         }

@@ -39,6 +39,7 @@ pub(crate) struct Seventh {
     pub admissions: Vec<(u64, u64)>,
     /// With the first key, it gives the id of a group that was founded under these rules.
     pub founding: Option<tessellate_wire::Hash>,
+    pub inheritance: super::Inheritance,
 }
 
 /// What version 6 has added.

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{BoardId, BoardKey, DeviceId, GroupId, Hash, UserId};
 
-use super::{Draft, Roster, can_be_purged};
+use super::{Draft, Roster, Subject, can_be_purged};
 use crate::{Reason, Role};
 
 /// In a group's life. Each is in every Welcome.
 pub const MAX_MOVES: usize = 1000;
 
 /// For this long a detached board's group remembers when a user went.
-pub const GOING_REMEMBERED_S: u64 = 90 * 24 * 3600;
+const GOING_REMEMBERED_S: u64 = 90 * 24 * 3600;
 
 pub type Moves = BTreeMap<BoardKey, Move>;
 
@@ -79,6 +79,9 @@ impl Draft<'_> {
             return Err(Reason::TooLarge);
         }
         moves.insert(board, Move { to, inherit, unix_s: self.unix_s });
+        if self.rules >= 7 {
+            self.note_change(Subject::Move(board));
+        }
         Ok(())
     }
 

@@ -90,6 +90,7 @@ impl Roster {
                 let is_member = self.role(*user).is_some();
                 is_member && self.user_of(author) == self.owner() && Some(*user) != self.owner()
             }
+            Action::Inherit { .. } => self.user_of(author) == self.owner(),
             _ => false,
         };
         if is_allowed { Ok(()) } else { Err(Reason::Deleted) }

@@ -27,6 +27,10 @@ pub enum Subject {
     /// Who owns the group.
     Owner,
     Undeletion,
+    /// Any board's return from the trash.
+    Return,
+    /// The detaching of this board.
+    Move(tessellate_wire::BoardKey),
 }
 
 impl Action {
@@ -51,6 +55,9 @@ impl Action {
             }
             Action::Delete => subjects.extend([Subject::AnyAdmission, Subject::Undeletion]),
             Action::Undelete => subjects.push(Subject::Undeletion),
+            Action::Purge(boards) => {
+                subjects.extend(boards.iter().copied().map(Subject::Move).chain([Subject::Return]))
+            }
             Action::SetOwner(user) => {
                 subjects.extend([Subject::Admission(*user), Subject::Role(*user), Subject::Owner])
             }

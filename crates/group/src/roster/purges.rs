@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{BoardKey, DeviceId, Hash, decode, encode};
 
-use super::{Draft, Roster};
+use super::{Draft, Roster, Subject};
 use crate::error::require;
 use crate::{Action, Chapter, Chapters, Error, Reason, Role};
 
@@ -53,6 +53,12 @@ impl Draft<'_> {
         let Action::Purge(boards) = action else { return Ok(()) };
         let count = self.purged.boards.len() + boards.len().min(MAX_BOARDS_PER_PURGE);
         require(count <= MAX_BOARDS_PER_EPOCH, "too many purged boards")
+    }
+
+    pub(super) fn bring_back(&mut self, author: DeviceId) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Editor)?;
+        self.note_change(Subject::Return);
+        Ok(())
     }
 
     pub(super) fn purge(&mut self, author: DeviceId, boards: &[BoardKey]) -> Result<(), Reason> {

@@ -28,7 +28,7 @@ impl Action {
             | Action::Detach { .. }
             | Action::EndFollowing(_)
             | Action::Adopt(_) => 6,
-            Action::Notice(_) | Action::Retire(_) => 7,
+            Action::Notice(_) | Action::Retire(_) | Action::Inherit { .. } | Action::BringBack => 7,
             _ => 1,
         }
     }

@@ -31,6 +31,7 @@ impl Group {
         let boards = roster.purged_boards(&self.chapters()).expect("the Welcome was opened with them");
         context.host.note_purged(self.id(), &boards);
         context.host.note_moves(self.id(), roster.moves().unwrap_or(&Default::default()));
+        self.review_followers_afresh(context, roster);
     }
 
     pub(super) fn fetch_chapters(&mut self, context: &mut Context, newest: Hash, waiting: Waiting) {

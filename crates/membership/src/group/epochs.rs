@@ -125,8 +125,8 @@ impl Group {
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 context.host.note_purged(group, &transition.purged.boards);
+                self.review_followers_after(context, epoch, &transition);
                 self.handle_transition(context, &transition);
-                self.pass_on_what_others_did(context, epoch, &transition);
                 self.consider_checkpoint(context, &transition, is_own);
             }
             Err(Rejected::Forked) => self.stop_at_fork(context, epoch.number() - 1),

@@ -11,6 +11,7 @@ mod following;
 mod founding;
 mod guest;
 mod guests;
+mod inheriting;
 mod joining;
 mod kept_epochs;
 mod key_search;
@@ -37,7 +38,8 @@ mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub(crate) use self::following::{FollowerVisit, SpaceCheck};
+pub(crate) use self::following::SpaceCheck;
+pub(crate) use self::inheriting::FollowerVisit;
 use catch_up::CatchUp;
 use chapters::Gathering;
 use checkpoint::Checkpoint;

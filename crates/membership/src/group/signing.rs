@@ -465,7 +465,7 @@ impl Goal {
             Goal::SetTitle(_) => Lane::Title,
             Goal::SetName(_) => Lane::Name,
             Goal::Rotate => Lane::Keys,
-            Goal::Act(Action::Purge(_)) => Lane::Purges,
+            Goal::Act(Action::Purge(_) | Action::BringBack) => Lane::Purges,
             Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
         })
     }

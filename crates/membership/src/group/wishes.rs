@@ -112,6 +112,9 @@ impl Goal {
                 Part::Done
             }
             Goal::Act(Action::Revoke(revocation)) if revocation.is_handover() => Part::Done,
+            Goal::Act(Action::Purge(_)) if why == Reason::Superseded.into() => {
+                Part::Refused(Refused(format!("{why}, as when a board is brought back or detached")))
+            }
             _ => Part::Refused(why),
         }
     }
@@ -473,7 +476,7 @@ impl Group {
             self.handle_added(context, id, &wish);
         }
         self.report_to_offboarding(context, &wish, &part);
-        self.pass_to_followers(context, &wish, &part);
+        let part = self.pass_to_followers(context, &wish, part);
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
             self.rebase_joins_after(context.host, id);

@@ -135,7 +135,7 @@ impl Command {
                 board_list::print(session, group, format, trashed).await
             }
             Command::Trash { board_id } => board_list::edit(session, board_id, Group::trash_board).await,
-            Command::Untrash { board_id } => board_list::edit(session, board_id, Group::untrash_board).await,
+            Command::Untrash { board_id } => board_list::untrash(session, board_id).await,
             Command::Purge { board_ids } => board_list::purge(session, &board_ids).await,
             Command::Detach { board_id, inherit } => board_list::detach(session, board_id, inherit).await,
             Command::Rename { board_id, title } => board_list::rename(session, board_id, &title).await,

@@ -37,6 +37,18 @@ pub async fn edit<E: Into<anyhow::Error>>(
     confirm_title(session, &group, refused).await
 }
 
+/// Without a majority the list changes, but a purge may yet come first.
+pub async fn untrash(session: &Session, id: BoardId) -> anyhow::Result<()> {
+    edit(session, id, Group::untrash_board).await?;
+    for change in session.client.changes()? {
+        if (change.group, &change.asked, &change.outcome) == (Some(id.group), &Asked::BringBack, &None) {
+            session.confirm(session.client.outcome(change.id)).await?;
+        }
+    }
+    anyhow::ensure!(!session.client.board_status(id)?.is_purged, Error::Purged);
+    Ok(())
+}
+
 pub async fn purge(session: &Session, ids: &[BoardId]) -> anyhow::Result<()> {
     anyhow::ensure!(ids.iter().all(|id| id.group == ids[0].group), "the boards must be of one group");
     let waiting = Vec::from_iter(session.client.changes()?.into_iter().filter(|it| {

@@ -99,6 +99,7 @@ fn describe(asked: &Asked) -> String {
         Asked::RenameDevice => "device rename".into(),
         Asked::Detach { to } => format!("board detach, to {to}"),
         Asked::DetachBoard { board } => format!("board detach, of {board}"),
+        Asked::BringBack => "board untrash".into(),
         Asked::PurgeBoards { count } => format!("board purge, of {count}"),
         Asked::DeleteAccount => "account delete".into(),
         Asked::Join => "invite join".into(),

@@ -65,9 +65,7 @@ fn someone_who_joins_the_space_by_a_link_gets_its_detached_boards() {
     assert!(ann.status(&own)["members"].to_string().contains(&bob.user), "it is not in the new group");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the guest is out again")]
 fn a_leaver_whose_device_returns_late_stays_a_guest_of_a_detached_board() {
     let relays = Relays::start();
     let [ann, bob] = ["ann", "bob"].map(|name| relays.user(name));

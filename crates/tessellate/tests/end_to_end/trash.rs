@@ -60,7 +60,7 @@ fn a_purge_that_is_repeated_after_a_timeout_spares_a_board_that_was_brought_back
         relays.kill(2..5);
         alice.unconfirmed(&["board", "purge", &board]);
         // It spends half of that time waiting for a majority.
-        bob.ok(&["board", "untrash", &board, "--timeout", "20"]);
+        bob.run(&["board", "untrash", &board, "--timeout", "10"]).expect(3);
         if is_repeated_without_majority {
             alice.unconfirmed(&["board", "purge", &board]);
         }

@@ -119,6 +119,15 @@ impl<S: Store, D: Document> Device<S, D> {
         for (to, change) in changes {
             detaching.awaited.push(self.core.membership.change(&mut self.core.context, to, change)?);
         }
+        if let Some(to) = detaching.to.filter(|_| detaching.awaited.is_empty() && detaching.inherit.is_some())
+        {
+            let roles = detaching.members.clone().into_iter().chain([(self.user(), Role::Admin)]).collect();
+            detaching.awaited.extend(self.core.membership.start_inheriting(
+                &mut self.core.context,
+                to,
+                &roles,
+            )?);
+        }
         if detaching.awaited.is_empty() {
             return Ok(false);
         }

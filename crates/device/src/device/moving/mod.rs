@@ -65,6 +65,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.moves.of(id).map(|it| it.to)
     }
 
+    /// The space whose members this group inherits, if the device is in that.
+    pub fn followed_space(&self, group: GroupId) -> Option<GroupId> {
+        self.core.context.moves.space_followed_by(group)
+    }
+
     /// The boards that this device is detaching, or whose last edits it has yet to take to their new groups.
     pub fn moving_boards(&self) -> impl Iterator<Item = BoardId> {
         self.core.context.moves.jobs.keys().copied()

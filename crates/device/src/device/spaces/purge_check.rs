@@ -17,6 +17,16 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The change is refused if one that is in the trash now has been brought back before the request can leave, or if
     /// one that has moved holds something that cannot be brought to its new group.
     pub fn purge_boards(&mut self, group: GroupId, keys: &[BoardKey]) -> Result<ChangeId, Error> {
+        self.purge_boards_seen(group, keys, &[])
+    }
+
+    /// The same for an app whose own list, which may be older than the device's, has these in the trash.
+    pub fn purge_boards_seen(
+        &mut self,
+        group: GroupId,
+        keys: &[BoardKey],
+        seen: &[BoardKey],
+    ) -> Result<ChangeId, Error> {
         self.check_writable(group.index())?;
         if !self.may_ask_as_admin(group) {
             return Err(Error::NotAdmin);
@@ -27,13 +37,21 @@ impl<S: Store, D: Document> Device<S, D> {
         keys.retain(|key| !self.is_purged(BoardId { group, key: *key }));
         keys.iter().try_for_each(|key| self.check_known(BoardId { group, key: *key }))?;
         self.check_not_detaching(group, &keys).map_err(membership::Error::Refused)?;
-        let trash = self.trash(group).ok_or_else(|| invalid(NOT_LOADED.into()))?;
+        let mut trash = self.trash(group).ok_or_else(|| invalid(NOT_LOADED.into()))?;
+        trash.extend(seen);
         let rows = &self.core.context.rows;
-        let was_spared =
-            |key| rows.get(&Table::Trash.of_board(BoardId { group, key })) == Some(Reminder::Spared);
+        let is_bound =
+            |key| rows.get(&Table::Trash.of_board(BoardId { group, key })) == Some(Reminder::Bound);
         let trashed =
-            Vec::from_iter(keys.iter().copied().filter(|key| trash.contains(key) || was_spared(*key)));
-        Ok(self.core.membership.purge_boards(&mut self.core.context, group, &keys, &trashed)?)
+            Vec::from_iter(keys.iter().copied().filter(|key| trash.contains(key) || is_bound(*key)));
+        let context = &mut self.core.context;
+        let change = self.core.membership.purge_boards(context, group, &keys, &trashed)?;
+        for id in trashed.into_iter().map(|key| BoardId { group, key }) {
+            if !context.trash.untrashing.contains_key(&id) {
+                context.trash.remind(&mut context.rows, id, Some(Reminder::Bound));
+            }
+        }
+        Ok(change)
     }
 
     /// Returns whether there was anything to do.
@@ -67,9 +85,7 @@ impl<S: Store, D: Document> Device<S, D> {
             // What it has read so far would be old by the time that it is back.
             PurgeCheck::Passing if self.core.context.link.relay().is_none() => Some(PurgeCheck::Due),
             _ if !self.boards.contains_key(&index) => Some(PurgeCheck::Due),
-            _ if !self.has_answered_syncs(index) || self.core.context.trash.count_untrashing(index) > 0 => {
-                None
-            }
+            _ if !self.has_answered_syncs(index) || self.core.context.trash.seeks_marks(group) => None,
             PurgeCheck::Syncing => {
                 let moved = Vec::from_iter(boards().filter(|id| self.has_living_copy(*id)));
                 moved.into_iter().for_each(|id| self.ask_for_last_pass(id));
@@ -90,11 +106,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn judge_purge(&mut self, group: GroupId, purge: &Purge) -> Option<Result<(), Refused>> {
         self.forget_titles(group);
         let (trash, id) = (self.trash(group)?, |key: &BoardKey| BoardId { group, key: *key });
-        let mut returned = Vec::from_iter(purge.trashed.iter().filter(|key| !trash.contains(key)).map(id));
-        returned.retain(|id| !self.is_purged(*id) && self.moved_to(*id).is_none());
-        let context = &mut self.core.context;
-        returned.iter().for_each(|id| context.trash.remind(&mut context.rows, *id, Some(Reminder::Spared)));
-        if !returned.is_empty() {
+        let mut unmarked = purge.trashed.iter().filter(|key| !trash.contains(key)).map(id);
+        if unmarked.any(|id| !self.is_purged(id) && self.moved_to(id).is_none()) {
             return Some(Err(Refused::brought_back()));
         }
         let mut moved = purge.boards.iter().map(id).filter(|id| self.has_living_copy(*id));

@@ -7,7 +7,7 @@ use tessellate_wire::{BoardId, BoardKey, GroupId, Set, Topic};
 
 use super::index::{invalid, is_listable};
 use super::{BoardInfo, Device};
-use crate::context::Standing;
+use crate::context::{Core, Standing};
 use crate::document::Title;
 use crate::reading::listed::Listed;
 use crate::reading::news::is_untouched;
@@ -24,7 +24,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Puts a further board in the trash, or takes it out. Only the list changes. `None` if that takes no edit now.
-    /// Unless the list is synced, taking it out counts as unsaved work until the device has looked for unread marks.
+    /// Taking it out counts as unsaved work until the device has looked for unread marks, and no purge can overtake it.
     pub fn set_trashed(&mut self, id: BoardId, is_trashed: bool) -> Result<Option<EditId>, Error> {
         self.check_writable(id)?;
         if !is_listable(id.key) {
@@ -42,14 +42,17 @@ impl<S: Store, D: Document> Device<S, D> {
             true => Some(writer.trash(index, client, (id.key, title), today)),
             false => title.untrash(),
         })?;
-        let is_whole = is_trashed || edit.is_some() && self.has_answered_syncs(id.group.index());
+        let reminder = match edit {
+            _ if is_trashed => None,
+            Some(_) if self.has_answered_syncs(id.group.index()) => Some(Reminder::Returning(None)),
+            _ => {
+                let has_found_mark = edit.is_some() || self.core.context.trash.was_taken_out(id);
+                Some(Reminder::Untrash { unix_s: today, has_found_mark })
+            }
+        };
         let context = &mut self.core.context;
-        context.trash.remind(
-            &mut context.rows,
-            id,
-            (!is_whole).then_some(Reminder::Untrash { unix_s: today }),
-        );
-        context.trash.syncing.retain(|group| is_whole || *group != id.group);
+        context.trash.remind(&mut context.rows, id, reminder);
+        context.trash.syncing.retain(|group| is_trashed || *group != id.group);
         context.rows.ticket();
         self.review_ledger(id.group.index());
         Ok(edit)
@@ -57,43 +60,76 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Returns whether there was anything to do.
     pub(in crate::device) fn tend_trash(&mut self) -> bool {
-        let groups = BTreeSet::from_iter(self.core.context.trash.untrashing.keys().map(|id| id.group));
-        let has_worked = groups.into_iter().fold(false, |has, group| self.finish_untrashing(group) | has);
+        let mut has_worked = false;
+        for group in BTreeSet::from_iter(self.core.context.trash.untrashing.keys().map(|id| id.group)) {
+            let is_cut_off = matches!(self.connectivity(), Connectivity::CutOff { .. });
+            let was_cut_off = std::mem::replace(&mut self.core.context.trash.is_cut_off, is_cut_off);
+            if self.delete_unread_marks(group) | self.confirm_returns(group) | (was_cut_off != is_cut_off) {
+                self.core.context.agenda.touch(Topic::Board(group.index()));
+                self.review_ledger(group.index());
+                has_worked = true;
+            }
+        }
         self.tend_purge_checks() | has_worked
     }
 
-    /// Deletes the marks that were there at the call, once the device has read them.
-    fn finish_untrashing(&mut self, group: GroupId) -> bool {
-        let (index, standing) = (group.index(), self.core.standing(group));
-        let may_write = matches!(standing, Standing::Creator | Standing::Writer);
-        if standing == Standing::Unknown || may_write && !self.follow_list(group) {
+    /// Those that were there at the call.
+    fn delete_unread_marks(&mut self, group: GroupId) -> bool {
+        let (index, trash) = (group.index(), &self.core.context.trash);
+        if !trash.seeks_marks(group) || self.check_writable(index).is_err() || !self.follow_list(group) {
             return false;
-        } else if may_write && !self.core.context.trash.syncing.contains(&group) {
+        } else if !self.core.context.trash.syncing.contains(&group) {
             self.core.context.trash.syncing.push(group);
             self.sync_board(index);
             return true;
         }
-        let is_cut_off = matches!(self.connectivity(), Connectivity::CutOff { .. });
-        if may_write
-            && !(self.has_answered_syncs(index) || is_cut_off && self.boards[&index].has_all_in_reach())
-        {
+        let is_all_there_is = self.core.context.trash.is_cut_off && self.boards[&index].has_all_in_reach();
+        if !self.has_answered_syncs(index) && !is_all_there_is {
             return false;
         }
         self.forget_titles(group);
-        let due = self.core.context.trash.untrashing.range(group.boards());
-        for (id, asked) in Vec::from_iter(due.map(|(id, asked)| (*id, *asked))) {
-            if self.check_writable(id).is_ok() {
-                let was_there =
-                    |title: &Title| title.trashed_unix_s.is_some_and(|it| it <= asked + CLOCKS_DIFFER_S);
-                _ = self.edit_index(id, |_, _, title| was_there(title).then(|| title.untrash())?);
-            }
+        for (id, reminder) in Vec::from_iter(self.core.context.trash.reminders(group)) {
+            let Reminder::Untrash { unix_s, has_found_mark } = reminder else { continue };
+            let was_there =
+                |title: &Title| title.trashed_unix_s.is_some_and(|it| it <= unix_s + CLOCKS_DIFFER_S);
+            let edit = self.edit_index(id, |_, _, title| was_there(title).then(|| title.untrash())?);
+            let is_returning = has_found_mark || matches!(edit, Ok(Some(_))) || self.is_purged(id);
             let context = &mut self.core.context;
-            context.trash.remind(&mut context.rows, id, None);
+            context.trash.remind(&mut context.rows, id, is_returning.then_some(Reminder::Returning(None)));
         }
         self.core.context.trash.syncing.retain(|it| *it != group);
-        self.core.context.agenda.touch(Topic::Board(index));
-        self.review_ledger(index);
         true
+    }
+
+    /// A purge that was signed before the marks went could still commit, so a return is saved only once consensus has
+    /// put it first.
+    fn confirm_returns(&mut self, group: GroupId) -> bool {
+        let is_saved = self.outbox.unsaved_edits(group.index()).next().is_none();
+        let is_out = matches!(self.core.standing(group), Standing::Reader | Standing::Out);
+        let (mut change, mut has_worked) = (None, false);
+        for (id, reminder) in Vec::from_iter(self.core.context.trash.reminders(group)) {
+            let Core { membership, context, .. } = &mut self.core;
+            let next = match reminder {
+                _ if context.purged.contains(id) => {
+                    membership.report_not_brought_back(context, id);
+                    None
+                }
+                _ if is_out => None,
+                Reminder::Returning(None) if is_saved => {
+                    let change = *change.get_or_insert_with(|| membership.bring_back(context, group));
+                    change.map(|change| Reminder::Returning(Some(change)))
+                }
+                Reminder::Returning(Some(change))
+                    if membership.change_info(change).is_none_or(|it| it.outcome.is_some()) =>
+                {
+                    None
+                }
+                _ => continue,
+            };
+            context.trash.remind(&mut context.rows, id, next);
+            has_worked = true;
+        }
+        has_worked
     }
 
     pub(in crate::device) fn has_answered_syncs(&self, id: BoardId) -> bool {

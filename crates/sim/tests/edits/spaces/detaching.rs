@@ -280,9 +280,7 @@ fn an_add_that_goes_on_after_a_removal_leaves_the_user_out_of_the_new_group() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it has had a seat")]
 fn nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment() {
     let (world, [_, dan], own) = undo_a_halted_add(true);
     assert!(world.group(dan, own).is_none(), "it has had a seat");
@@ -318,9 +316,7 @@ fn so_is_a_user_whose_remover_is_lost_halfway() {
     assert_eq!(role_in(&mut world, ann, own, bob), None, "it is still in the new group");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it can still write there")]
 fn a_demotion_whose_device_is_lost_halfway_reaches_the_new_group() {
     let (mut world, [ann, bob], space, board) = with_board(19);
     let cat = add_member(&mut world, ann, space, 2, Role::Admin);

@@ -5,10 +5,11 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Refused, Role};
 use tessellate_device::{Code, Error, Event, VersionId, YrsDocument, subdocument_board};
 use tessellate_sim::{Dev, World, ms, relay};
-use tessellate_wire::{BoardId, GroupId};
+use tessellate_wire::{BoardId, GroupId, Topic};
 use yrs::{Map, WriteTxn};
 
 use super::detaching::{attachment, await_end, detach, open_synced, role_in, versions, with_board};
+use super::following::drop_submits;
 use super::{visit, write_and_close};
 use crate::versions::answer;
 use crate::{add_member, await_key};
@@ -296,4 +297,54 @@ fn a_board_that_has_stopped_a_purge_stops_every_repeat_until_it_is_in_the_trash_
     assert_eq!(purge(&mut world, ann, board), Err(Code::Superseded));
     set_trashed(&mut world, ann, board, true);
     assert_eq!(purge(&mut world, ann, board), Ok(()));
+}
+
+#[test]
+fn a_purge_that_was_signed_before_a_board_came_back_and_was_saved_is_refused() {
+    let (mut world, [ann, bob], _, board) = with_board(34);
+    set_trashed(&mut world, ann, board, true);
+    world.run_for(ms(2_000));
+    assert!(is_trashed(&mut world, bob, board));
+    let change = world.purge(ann, &[board]).unwrap();
+    drop_submits(&mut world, ann, |topic| matches!(topic, Topic::Intents(_)));
+    world.run_for(ms(1_500));
+    set_trashed(&mut world, bob, board, false);
+    world.run_until("it is saved", |world| !world.device(bob).has_waiting_work());
+    world.stop_tampering();
+    let outcome = world.await_outcome(ann, change).map(drop).map_err(|why| why.code());
+    assert_eq!(outcome, Err(Code::Superseded));
+    assert_eq!(visit(&mut world, bob, board), ["first"]);
+    world.settle();
+}
+
+#[test]
+fn a_return_that_a_purge_has_overtaken_is_listed_as_refused() {
+    let (mut world, [ann, bob], _, board) = with_board(35);
+    set_trashed(&mut world, ann, board, true);
+    world.run_for(ms(2_000));
+    assert!(is_trashed(&mut world, bob, board));
+    world.isolate(bob);
+    set_trashed(&mut world, bob, board, false);
+    assert_eq!(purge(&mut world, ann, board), Ok(()));
+    world.settle();
+    assert_eq!(Vec::from_iter(refusals(&world, bob).iter().map(Refused::code)), [Code::Purged]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the saved edit is gone")]
+fn an_edit_that_is_saved_on_the_old_board_after_its_purge_was_signed_arrives_too() {
+    let (mut world, [ann, bob], _, board) = with_board(36);
+    open_synced(&mut world, bob, board);
+    world.isolate(bob);
+    world.set(bob, board, "offline", "1");
+    let new = detach(&mut world, ann, board, None).first_board();
+    let change = world.purge(ann, &[board]).unwrap();
+    drop_submits(&mut world, ann, |topic| matches!(topic, Topic::Intents(_)));
+    world.run_for(ms(2_000));
+    world.heal();
+    world.run_until("it is saved", |world| !world.device(bob).has_waiting_work());
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
+    assert_eq!(visit(&mut world, ann, new), ["first", "offline"], "the saved edit is gone");
 }

@@ -1,6 +1,7 @@
 //! What devices do in a group with many boards.
 
 mod detaching;
+mod following;
 mod kept_current;
 mod left_behind;
 mod lists;
