@@ -37,10 +37,9 @@ A device's own add would pass for a guest's if the joiner has gone meanwhile, so
 
 ## What is left
 
-- Until an admin's device is online, a leaver can read the follower. A device that skips that epoch, after a long absence or as a later admin, passes nothing on. Any admin can ask for the removal again.
-- Only what a device has *seen* yields to a later date. The device that made a leave or a removal carries it out whenever it returns, so the user loses a place that it has got since as a guest, or by rejoining the space with a link. Letting its own removal yield too would let a committer's fast clock keep a dismissed user in, while the call succeeds. `a_leaver_whose_device_returns_late_stays_a_guest_of_a_detached_board` is expected to fail.
-- A change of role or an add whose device is lost halfway is not finished by others.
-- An interrupted add that had already been asked for in the follower commits, and only the second look at the space undoes it. The Welcome has given the user the keys by then. A removal would have to leave a record in a follower that does not list the user. `nor_does_one_that_was_already_asked_for_there_seat_it_for_a_moment` is expected to fail.
+Release 0.9 [derives a follower's rights](../deriving-a-followers-rights.md), which ended a halfway demotion or add that nobody finished, a late device's removal of a guest, and an interrupted add's moment of membership.
+
+Until an admin's device is online, a leaver whose own device stays away can read the follower. Only an admin may remove a user, and the follower's rules cannot see the space. `a_leaver_is_out_of_the_board_although_no_admin_is_online` is expected to fail.
 
 ## What held
 

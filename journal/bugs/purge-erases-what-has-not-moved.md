@@ -1,6 +1,6 @@
 # The purge of a detached board erased saved work that had not moved
 
-**Fixed.** A model tester found these with the command line and the npm package, on five local nodes. All take only plain use. The manual told admins to purge the old copy "once colleagues have been online".
+**Partly fixed.** A model tester found these with the command line and the npm package, on five local nodes. All take only plain use. The manual told admins to purge the old copy "once colleagues have been online".
 
 | What was lost | Why |
 |---|---|
@@ -20,4 +20,5 @@ A pass that lacks the right to write is kept, and runs once the device has that.
 **Cost.** Every purge now syncs the index before it is signed, and that of a moved board syncs both boards too. The first purge of a board that release 0.8 detached uploads its files again.
 An admin who is not on a private board cannot purge its old copy. A waiting purge whose admin is demoted fails as `superseded`, where it was `not-allowed`.
 
-**What is left.** An edit that is saved on the old board between the last pass and the purge's commit still goes with it. A device of release 0.8 purges without the check.
+**What is left.** An edit that is saved on the old board between the last pass and the purge's commit still goes with it, unless its author's own pass is quicker. Only a fence at relays could end that.
+`an_edit_that_is_saved_on_the_old_board_after_its_purge_was_signed_arrives_too` is expected to fail. A device of release 0.8 purges without the check.

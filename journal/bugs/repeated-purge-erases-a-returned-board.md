@@ -8,4 +8,5 @@ A purge is [bound](../purging-boards.md) to the boards that are in the trash at 
 
 **Fix.** A purge is also bound to those of its boards to which a waiting one is bound. The command line sends what is waiting before it asks, so it also fails if a purge of that group is refused as `superseded` meanwhile.
 
-**Limit.** Once another command has reported the refusal, a purge is a new decision and goes through.
+**Later.** Once another command had reported the refusal, a purge still went through. Since release 0.9 the device stores the binding until the board is purged or it changes the trash itself.
+`a_board_that_has_stopped_a_purge_stops_every_repeat_until_it_is_in_the_trash_again` shows it. An admin who does mean to erase that board must put it in the trash first.

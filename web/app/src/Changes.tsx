@@ -47,7 +47,7 @@ interface Props {
 
 /** Lists the changes that are slow to commit, and refusals and a new recovery key until the user has seen them. */
 export function Changes({ client, about, nameOf }: Props) {
-  const changes = useChanges(client).filter(about);
+  const changes = useChanges(client).filter((change) => about(change) && change.asked.type !== 'detach');
   const connection = useConnection(client);
   const isOnline = connection === 'online' || connection === 'connecting';
   const waiting = changes.filter(({ state }) => state === 'waiting');
@@ -140,8 +140,10 @@ function describe(asked: Asked, noun: Noun, nameOf: (user: UserId) => string): s
       return `Bring the ${noun} back`;
     case 'setOwner':
       return `Make ${nameOf(asked.user)} the owner`;
-    case 'detach':
+    case 'detachBoard':
       return 'Move a board out of the space';
+    case 'untrash':
+      return 'Bring a board back from the trash';
     case 'purge':
       return `Purge ${count(asked.count, 'board')}`;
     case 'createInvite':

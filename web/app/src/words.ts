@@ -21,6 +21,11 @@ const explanations = (noun: Noun): [RegExp, string][] => [
   [/owner cannot be removed/, 'Nobody can remove the owner or change its role.'],
   [/only the group's owner/, 'Only the owner can do that.'],
   [/board has been purged/, 'The board was purged.'],
+  [/has yet to arrive whole/, 'A board that has left the space still has work that has not arrived there.'],
+  [
+    /versions that this user cannot take along/,
+    'It has versions from before you joined. An admin who sees them can move it, or open them to you.',
+  ],
   [/moved to a group of its own/, 'The board has left the space.'],
   [/knows of no such board/, 'The space has no such board.'],
   [

@@ -46,7 +46,7 @@ export class Board extends Group {
 
   /** For the owner, or any admin if there is none. Resolves once committed. Relays then erase the board with its attachments and versions, for good. */
   purge(): Promise<void> {
-    return this.client.tab.call('purgeBoards', this.spaceId, [this.id]);
+    return this.client.tab.call('purgeBoards', this.spaceId, [this.id], []);
   }
 
   /**
@@ -59,6 +59,11 @@ export class Board extends Group {
     await this.client.tab.flush(this.spaceId);
     const inherit = options.inherit ?? undefined;
     return this.client.board(await this.client.tab.call('detachBoard', this.id, this.spaceId, inherit));
+  }
+
+  /** For a board that was detached with `inherit`: the space whose members it gets, if this user is one of them. */
+  followedSpace(): Promise<SpaceId | undefined> {
+    return this.client.tab.call('followedSpace', this.id);
   }
 
   /**

@@ -9,6 +9,7 @@ import { agreedStateVector, noteAgreement, unvettedIds } from './agreement.js';
 import { encodeState } from './codec.js';
 import { TessellateError } from './errors.js';
 import { HalfPairs } from './half-pairs.js';
+import { holdsOnlyOldCopy } from './moved-documents.js';
 import { OwnEdits } from './own-edits.js';
 import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
 import { StrandedEdits } from './stranded-edits.js';
@@ -66,6 +67,8 @@ export class Courier {
   /** A viewer's document lacks marks of the board that had no effect. Later edits can give them one. */
   private isTidied: boolean | undefined;
   private isTidyingCheckDue = false;
+  /** The document has come from this board's old copy, and has had no edit since. Only a writer sends that. */
+  private isOldCopy: boolean;
   private hasLeftDocument = false;
   /** Of those since then, the first that has changed the document, or else the last. */
   private laterTransaction: Y.Transaction | undefined;
@@ -77,7 +80,9 @@ export class Courier {
     origin: unknown,
     private readonly recipient: Recipient,
   ) {
-    this.hasUnsent = this.mayBorrow = doc.store.clients.size > 0;
+    this.isOldCopy = holdsOnlyOldCopy(doc, board);
+    this.mayBorrow = doc.store.clients.size > 0;
+    this.hasUnsent = this.mayBorrow && !this.isOldCopy;
     this.halfPairs = new HalfPairs(doc);
     this.stranded = new StrandedEdits(tab, board, doc);
     this.edits = new OwnEdits(doc, origin, {
@@ -311,6 +316,7 @@ export class Courier {
 
   private send(update: Uint8Array, transaction: Y.Transaction): void {
     const [{ view }, isApplied] = [this, !transaction.local];
+    this.isOldCopy = false;
     if (view && this.hostStateVector) {
       this.tab.send({ type: 'edit', view, update, isApplied, sequence: (this.lastOwn = ++this.sequence) });
       this.adoptEncoding(update, transaction.beforeState.get(this.doc.clientID), transaction.origin);
@@ -328,7 +334,8 @@ export class Courier {
 
   private catchUp(board?: Uint8Array): void {
     const { view, hostStateVector } = this;
-    const contents = view && hostStateVector && this.encode(hostStateVector);
+    const isWithheld = this.isOldCopy && !this.hasUnsent && !this.state?.writable;
+    const contents = view && hostStateVector && (isWithheld ? nothing() : this.encode(hostStateVector));
     if (!contents) return this.keepIfUnencoded();
     this.mayBorrow ||= this.hasUnsent;
     this.isTidied = board && onlyTidies(contents.update, board);
@@ -381,4 +388,9 @@ export class Courier {
       return undefined;
     }
   }
+}
+
+function nothing(): Contents {
+  const empty = () => Y.encodeStateAsUpdate(new Y.Doc());
+  return { update: empty(), unchecked: empty(), keepsHistory: false };
 }

@@ -13,6 +13,7 @@ import { TessellateError, errorOf } from './errors.js';
 import { mendRootNames } from './half-keys.js';
 import { platform } from './platform/index.js';
 import { prepareUndo } from './preparing-undo.js';
+import { noteMoved } from './moved-documents.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { SaveWaits } from './save-waits.js';
@@ -424,6 +425,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);
     }
+    if (this.movedTo && !movedTo && !this.writable && this.saveState === 'saved') noteMoved(this.doc, this.movedTo);
     if (this.movedTo && !movedTo) this.emit('moved', [this.movedTo]);
   };
 }

@@ -46,7 +46,9 @@ export class Space extends Group {
   /** {@link Board.purge} for many boards, in few commits. It purges none if the space lacks one of them. */
   async purge(boards: BoardId[]): Promise<void> {
     check.texts({ boards });
-    return this.client.tab.call('purgeBoards', this.group, boards);
+    // The device may have read already that one has been brought back.
+    const trashed = this.trashed.map(({ id }) => id);
+    return this.client.tab.call('purgeBoards', this.group, boards, trashed);
   }
 
   /** Erases this device's refused edits, titles and attachments on all the boards. */

@@ -193,6 +193,7 @@ export type Asked =
   | { type: 'purge'; count: number }
   | { type: 'detach'; to: BoardId }
   | { type: 'detachBoard'; board: BoardId }
+  | { type: 'untrash' }
   | { type: 'revokeInvite'; invite: string }
   | { type: 'revokeDevice'; device: DeviceId };
 

@@ -47,6 +47,7 @@ enum Asked<'a> {
     Purge { count: usize },
     Detach { to: tessellate_wire::GroupId },
     DetachBoard { board: BoardId },
+    Untrash,
     Unknown,
 }
 
@@ -104,6 +105,7 @@ impl<'a> From<&'a ChangeInfo> for Asked<'a> {
             membership::Asked::DeleteAccount => Asked::DeleteAccount,
             membership::Asked::PurgeBoards { count } => Asked::Purge { count },
             membership::Asked::Detach { to } => Asked::Detach { to },
+            membership::Asked::BringBack => Asked::Untrash,
             membership::Asked::Join => Asked::Join,
             membership::Asked::CreateInvite { invite, role, valid_for_s } => {
                 Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }

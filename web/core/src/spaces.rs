@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tessellate_device::membership::Role;
 use tessellate_device::{BoardInfo, Code};
-use tessellate_wire::{BoardId, GroupId, UserId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::boards::parse_board;
@@ -75,16 +75,14 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = purgeBoards)]
-    pub fn purge_boards(&mut self, group: &str, boards: Vec<String>) -> Result<f64> {
-        let (group, mut keys) = (group.parse()?, Vec::new());
-        for board in boards {
-            let board = parse_board(&board)?;
-            if board.group != group {
-                return Err(Failure(Code::Invalid, "a board is of another space".into()));
-            }
-            keys.push(board.key);
-        }
-        Ok(self.device.purge_boards(group, &keys)?.0 as f64)
+    pub fn purge_boards(&mut self, group: &str, boards: Vec<String>, trashed: Vec<String>) -> Result<f64> {
+        let group = group.parse()?;
+        Ok(self.device.purge_boards_seen(group, &keys_in(group, &boards)?, &keys_in(group, &trashed)?)?.0 as f64)
+    }
+
+    #[wasm_bindgen(js_name = followedSpace)]
+    pub fn followed_space(&self, board: &str) -> Result<Option<String>> {
+        Ok(self.device.followed_space(parse_board(board)?.group).map(|space| space.to_string()))
     }
 
     #[wasm_bindgen(js_name = detachBoard)]
@@ -125,6 +123,14 @@ impl Core {
     pub fn board_id(&self, board: &str) -> Result<String> {
         Ok(parse_board(board)?.to_string())
     }
+}
+
+fn keys_in(group: GroupId, boards: &[String]) -> Result<Vec<BoardKey>> {
+    let key = |board: &String| match parse_board(board)? {
+        board if board.group == group => Ok(board.key),
+        _ => Err(Failure(Code::Invalid, "a board is of another space".into())),
+    };
+    boards.iter().map(key).collect()
 }
 
 impl From<BoardInfo> for ListedBoard {

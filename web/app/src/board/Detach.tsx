@@ -1,6 +1,6 @@
-import { useState } from 'react';
-import type { Member, TessellateProvider } from 'tessellate-sync';
+import type { Asked, Member, TessellateProvider } from 'tessellate-sync';
 
+import { ofType } from '../Changes';
 import { Confirm } from '../parts';
 import { recordNames } from './people';
 
@@ -10,24 +10,24 @@ export const SHARING = '/share';
 interface Props {
   provider: TessellateProvider;
   members: Member[];
+  /** The space's. */
+  waiting: Asked[];
   ask: (change: Promise<unknown>) => void;
 }
 
-export function Detach({ provider, members, ask }: Props) {
-  // Only its last step is among the space's changes.
-  const [isMoving, setMoving] = useState(false);
+export function Detach({ provider, members, waiting, ask }: Props) {
+  const isMoving = ofType(waiting, 'detachBoard').some(({ board }) => board === provider.board.id);
   const detach = async () => {
-    setMoving(true);
     // The new group's list of members begins without names.
     recordNames(provider.doc, members);
-    const { id } = await provider.board.detach({ inherit: 'editor' }).finally(() => setMoving(false));
+    const { id } = await provider.board.detach({ inherit: 'editor' });
     if (location.hash === `#/board/${provider.board.id}`) location.replace(`#/board/${id}${SHARING}`);
   };
   return (
     <div className="row wrap">
       <small className="grow lead">
         For a guest, this board can leave the space and get links of its own. Members keep it among their
-        boards.
+        boards, and whoever joins the space later gets it too.
       </small>
       {isMoving ? (
         <small className="waiting">Not moved yet</small>

@@ -1,10 +1,11 @@
-import { useMemo } from 'react';
+import { useCallback, useMemo } from 'react';
 import type { BoardInfo, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
 
 import { Changes, ofType, useAsking, useWaiting } from '../Changes';
 import { Avatar, Confirm, Dialog, Problem, RolePicker } from '../parts';
 import { OwnerPicker, speaksForOwner } from '../space/Owner';
 import { type Noun, ROLES } from '../words';
+import { useAnswer } from '../hooks';
 import { Detach } from './Detach';
 import { Links } from './Links';
 import { useMembers } from './people';
@@ -25,6 +26,7 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
   const { members } = useMembers(client, info.id);
   const waiting = useWaiting(client, board.id);
   const { ask, error } = useAsking(client);
+  const followed = useAnswer(client, 'boards', useCallback(() => board.followedSpace(), [board]));
   const isAdmin = info.role === 'admin';
   const isOwner = members.some(({ user, role }) => user === client.user && role === 'owner');
   const candidates = members.filter(({ role }) => role !== 'owner');
@@ -37,12 +39,18 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
       {noun === 'space' && (
         <p>Members can open all the boards of this space, and those that are made later.</p>
       )}
+      {followed && (
+        <p>
+          This board follows the space that it has left. Whoever joins the space gets it too, and whoever goes loses
+          it. Someone whom you remove here stays out.
+        </p>
+      )}
       {isAdmin ? (
         <Links client={client} board={board} noun={noun} ask={ask} />
       ) : (
         <p>Only admins can invite people.</p>
       )}
-      {isAdmin && detachable && <Detach provider={detachable} members={members} ask={ask} />}
+      {isAdmin && detachable && <Detach provider={detachable} members={members} waiting={waiting} ask={ask} />}
       <h3>Members</h3>
       <ul>
         {members

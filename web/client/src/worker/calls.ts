@@ -203,8 +203,8 @@ export function makeCalls(
         space,
         stored(() => once((core) => core.setTrashed(board, isTrashed))),
       ),
-    purgeBoards: async (space: SpaceId, boards: BoardId[]) => {
-      await driver.outcome(once((core) => core.purgeBoards(space, boards)));
+    purgeBoards: async (space: SpaceId, boards: BoardId[], trashed: BoardId[]) => {
+      await driver.outcome(once((core) => core.purgeBoards(space, boards, trashed)));
       lists.tell(space);
     },
     detachBoard: async (board: BoardId, space: SpaceId, inherit?: string) => {
@@ -214,6 +214,7 @@ export function makeCalls(
       lists.tell(space);
       return to;
     },
+    followedSpace: (board: BoardId) => driver.core.followedSpace(board),
     keepCurrent: (board: BoardId, isKept: boolean) =>
       stored(() => once((core) => core.keepCurrent(board, isKept))),
     discardRefusedInSpace: (space: SpaceId) => discardRefused(driver.core.boardsWithWork(space), once),

@@ -19,6 +19,7 @@ export type Repeatable = Pick<
   | 'dismissChange'
   | 'endRestore'
   | 'extendAttachment'
+  | 'followedSpace'
   | 'forgetRecoveryKey'
   | 'groupsAwaiting'
   | 'hasUnsaved'
