@@ -81,7 +81,8 @@ const RULES: { [M in keyof Calls]: Rule<Parameters<Calls[M]>> } = {
   renameBoard: { lists: entry, stores: true },
   setTrashed: { lists: entry, stores: true },
   detachBoard: { lists: entry },
-  purgeBoards: { lists: (args) => args },
+  purgeBoards: { lists: ([space, boards]) => [space, boards] },
+  followedSpace: AT_ONCE,
   keepCurrent: AT_ONCE,
 
   flushBoard: AT_ONCE,
