@@ -13,3 +13,6 @@ A detach is refused if any member sees a version that the detacher does not, sin
 
 **Cost.** A detach takes one commit for each batch. A later admin cannot detach a board that has earlier versions, even automatic ones, until a senior admin opens or deletes them.
 A version that is made offline after the batches were chosen can be closed to some who saw it, until an admin opens it.
+
+**Later.** The simulator's histories of teams found a colleague who was removed from the space and added again during the detach. It then closed the versions to its whole batch. Such a member is now taken out of the new group and added later.
+`a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the_detach` shows it.

@@ -79,7 +79,6 @@ fn a_removal_shields_later_edits_although_its_admin_has_asked_to_leave() {
 }
 
 #[test]
-#[should_panic(expected = "LostVersion")]
 fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the_detach() {
     let (mut world, mut history, [ann, bob, cat, _], board) = team();
     let (space, [author, user]) = (board.group, [bob, cat].map(|device| world.user(device)));

@@ -1,5 +1,6 @@
 //! The admin's part of a move: making the new group, and naming it in the space.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tessellate_wire::{BoardId, GroupId, UserId};
@@ -168,6 +169,18 @@ impl<S: Store, D: Document> Device<S, D> {
         // A version is for those who have joined by its epoch, so members come in the order of what they may see.
         let closed = self.count_closed_versions(old);
         let rank = |user: &UserId| closed.get(user).copied().unwrap_or(usize::MAX);
+        // One who has gone from the space and come back meanwhile would close versions to all who came with it.
+        let joinings = self.core.membership.joinings(&mut self.core.context, to);
+        let stayers = held.keys().filter(|user| wanted.contains_key(user) && joinings.contains_key(user));
+        let mut latest_first =
+            Vec::from_iter(stayers.map(|user| (Reverse(joinings[user]), rank(user), *user)));
+        latest_first.sort();
+        let mut least = usize::MAX;
+        for (_, rank, user) in latest_first {
+            changes
+                .extend((rank > least && self.owner_of(to) != Some(user)).then_some(Change::Remove { user }));
+            least = least.min(rank);
+        }
         let next = wanted.keys().filter(|user| !held.contains_key(user)).map(rank).min();
         for role in [Role::Viewer, Role::Editor, Role::Admin] {
             let lacking = (wanted.iter())
