@@ -17,3 +17,5 @@ A model tester also saw `space.purge(space.trashed)` erase one just after a star
 **Tests.** `a_purge_that_was_signed_before_a_board_came_back_and_was_saved_is_refused` and `a_return_that_a_purge_has_overtaken_is_listed_as_refused`.
 
 **Cost.** A return takes an epoch, which many at once share. It also stops a waiting purge of other boards. `board untrash` exits with 3 without a majority. A flush does not wait then, since edits must go on, and the change stays listed.
+
+The first version deadlocked with a leave, which waits for unsaved work while the return's change waits behind it. A team's history in the simulator found that, and `a_return_holds_up_no_leave` shows it.

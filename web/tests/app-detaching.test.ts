@@ -43,7 +43,7 @@ test('someone who was removed from a shared board stays out of it, whatever role
   await bo.page.evaluate((hash) => (location.hash = hash), new URL(board).hash);
   await bo.seesNotes('Ship it');
   await confirm(row(ada.page, 'Bo'), 'Remove');
-  await bo.sees('You are no longer a member of this board.');
+  await bo.sees(/^You are no longer a member of this board\./);
   await ada.click('Close');
   await ada.type(' without Bo');
   await ada.sees('Saved');

@@ -69,6 +69,13 @@ impl Trash {
         if id == id.group.index() { self.reminders(id.group).filter(|(_, it)| counts(it)).count() } else { 0 }
     }
 
+    /// Those of them that wait only for their change.
+    pub fn count_confirming(&self, id: BoardId) -> usize {
+        let is_counted = id == id.group.index() && !self.is_cut_off;
+        let is_confirming = |(_, it): &(BoardId, Reminder)| matches!(it, Reminder::Returning(Some(_)));
+        if is_counted { self.reminders(id.group).filter(is_confirming).count() } else { 0 }
+    }
+
     pub fn reminders(&self, group: GroupId) -> impl Iterator<Item = (BoardId, Reminder)> {
         self.untrashing.range(group.boards()).map(|(id, reminder)| (*id, *reminder))
     }

@@ -425,7 +425,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);
     }
-    if (this.movedTo && !movedTo && !this.writable && this.saveState === 'saved') noteMoved(this.doc, this.movedTo);
+    if (this.movedTo && !movedTo && !this.writable && this.saveState === 'saved')
+      noteMoved(this.doc, this.movedTo);
     if (this.movedTo && !movedTo) this.emit('moved', [this.movedTo]);
   };
 }

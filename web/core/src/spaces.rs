@@ -77,7 +77,8 @@ impl Core {
     #[wasm_bindgen(js_name = purgeBoards)]
     pub fn purge_boards(&mut self, group: &str, boards: Vec<String>, trashed: Vec<String>) -> Result<f64> {
         let group = group.parse()?;
-        Ok(self.device.purge_boards_seen(group, &keys_in(group, &boards)?, &keys_in(group, &trashed)?)?.0 as f64)
+        Ok(self.device.purge_boards_seen(group, &keys_in(group, &boards)?, &keys_in(group, &trashed)?)?.0
+            as f64)
     }
 
     #[wasm_bindgen(js_name = followedSpace)]

@@ -74,7 +74,10 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Call it when work may have entered or left. A change that gives up writing goes ahead once none waits.
     pub(super) fn review_ledger(&mut self, id: BoardId) {
-        let waits = self.outbox.unsaved_edits(id).next().is_some() || self.work_on(id).unsaved_work() > 0;
+        // A return's own change may be behind that one.
+        let changes = self.core.context.trash.count_confirming(id);
+        let waits =
+            self.outbox.unsaved_edits(id).next().is_some() || self.work_on(id).unsaved_work() > changes;
         let sending = &mut self.core.context.sending;
         if waits {
             sending.entry(id.group).or_default().0.insert(id);

@@ -26,7 +26,11 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
   const { members } = useMembers(client, info.id);
   const waiting = useWaiting(client, board.id);
   const { ask, error } = useAsking(client);
-  const followed = useAnswer(client, 'boards', useCallback(() => board.followedSpace(), [board]));
+  const followed = useAnswer(
+    client,
+    'boards',
+    useCallback(() => board.followedSpace(), [board]),
+  );
   const isAdmin = info.role === 'admin';
   const isOwner = members.some(({ user, role }) => user === client.user && role === 'owner');
   const candidates = members.filter(({ role }) => role !== 'owner');
@@ -41,8 +45,8 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
       )}
       {followed && (
         <p>
-          This board follows the space that it has left. Whoever joins the space gets it too, and whoever goes loses
-          it. Someone whom you remove here stays out.
+          This board follows the space that it has left. Whoever joins the space gets it too, and whoever goes
+          loses it. Someone whom you remove here stays out.
         </p>
       )}
       {isAdmin ? (
@@ -50,7 +54,9 @@ export function Share({ client, info, noun, detachable, nameOf, onClose }: Props
       ) : (
         <p>Only admins can invite people.</p>
       )}
-      {isAdmin && detachable && <Detach provider={detachable} members={members} waiting={waiting} ask={ask} />}
+      {isAdmin && detachable && (
+        <Detach provider={detachable} members={members} waiting={waiting} ask={ask} />
+      )}
       <h3>Members</h3>
       <ul>
         {members

@@ -112,6 +112,8 @@ export class Disk {
       try {
         await this.database.commit(writes, shreds);
         this.committing = [];
+        // No call waits for the end of a purged board. It stays owed if this fails.
+        if (shreds) this.database.shred().catch(() => undefined);
         return;
       } catch (error) {
         if (!isFull(error)) throw error;

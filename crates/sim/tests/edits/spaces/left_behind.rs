@@ -348,3 +348,15 @@ fn an_edit_that_is_saved_on_the_old_board_after_its_purge_was_signed_arrives_too
     world.await_outcome(ann, change).unwrap();
     assert_eq!(visit(&mut world, ann, new), ["first", "offline"], "the saved edit is gone");
 }
+
+#[test]
+fn a_return_holds_up_no_leave() {
+    let (mut world, [ann, bob], space, board) = with_board(37);
+    set_trashed(&mut world, ann, board, true);
+    world.run_for(ms(2_000));
+    assert!(is_trashed(&mut world, bob, board));
+    set_trashed(&mut world, bob, board, false);
+    world.commit(bob, space, Change::Leave);
+    assert!(!is_trashed(&mut world, ann, board));
+    world.settle();
+}
