@@ -8,6 +8,7 @@ A detach that failed after its command had ended was reported nowhere, and the a
 **Cause.** Giving up was one unconditional deletion, and a move's failure was only in memory.
 
 **Fix.** The device makes the others viewers, syncs the group, and deletes it only if it holds nothing that the old board lacks. Otherwise they get their roles back, and the refusal names the copy.
+The device itself takes no edits there meanwhile, which the simulator's histories of teams found missing at first.
 A detach is listed among the device's changes from the call on, and its outcome is stored there.
 
 **Tests.** `a_detach_that_is_given_up_deletes_its_group_only_if_nobody_has_written_there`, and `an_admin_who_cannot_see_a_version_cannot_detach_and_finds_that_among_its_changes` for the list.

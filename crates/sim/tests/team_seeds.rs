@@ -108,7 +108,6 @@ fn a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_b
 }
 
 #[test]
-#[should_panic(expected = "LostValue")]
 fn a_detach_that_is_given_up_deletes_nothing_that_its_own_device_saves_meanwhile() {
     let (mut world, mut history, [ann, bob, ..], board) = team();
     let user = world.user(bob);

@@ -12,6 +12,13 @@ use crate::moves::{Detaching, Job};
 use crate::{Document, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
+    /// The device cannot make itself a viewer there, so it takes no edits meanwhile.
+    #[inline]
+    pub(super) fn is_giving_up(&self, group: GroupId) -> bool {
+        let mut failed = self.core.context.moves.jobs.values().filter(|job| job.failure.is_some());
+        failed.any(|job| job.detaching.as_ref().is_some_and(|it| it.to == Some(group)))
+    }
+
     pub(super) fn step_giving_up(&mut self, old: BoardId, job: &mut Job) -> Step {
         let Some((to, detaching)) = job.detaching.as_mut().and_then(|it| Some((it.to?, it))) else {
             return Step::End;
@@ -70,6 +77,8 @@ impl<S: Store, D: Document> Device<S, D> {
             Some((from, new)) => from.news_in(&new.encode_with(&[])) != Ok(None),
             None => has_edits(to.first_board()),
         };
-        has_more || has_edits(to.index()) || self.count_foreign_edits(to.first_board()) > 0
+        let (copied, files) = (self.catalogue(old), self.catalogue(to.first_board()).noted_attachments());
+        let has_file = files.iter().any(|(blob, is_removed)| !is_removed && !copied.has_attachment(blob));
+        has_more || has_file || has_edits(to.index()) || self.count_foreign_edits(to.first_board()) > 0
     }
 }

@@ -114,6 +114,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// A moved board takes edits only from a device that can take them along.
     #[inline]
     pub(super) fn check_unmoved(&self, id: BoardId) -> Result<(), Error> {
+        if self.is_giving_up(id.group) {
+            return Err(Error::ReadOnly);
+        }
         let Some(Move { to, inherit, .. }) = self.core.context.moves.of(id) else { return Ok(()) };
         let may_join = || {
             let inherits = inherit == Some(Role::Editor) || inherit.is_some() && self.is_admin_of(id.group);
