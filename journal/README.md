@@ -127,6 +127,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Why an old group cannot be rid of short blob ids](short-blob-ids-in-old-groups.md)
 - [Outcomes that are true](true-outcomes.md)
 - [Detaching a board](detaching-boards.md)
+- [Nothing is left behind](nothing-is-left-behind.md)
+- [A follower's rights are derived](deriving-a-followers-rights.md)
 - [Deleting an account](deleting-an-account.md)
 
 ## Failures

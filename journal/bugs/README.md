@@ -806,6 +806,18 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A deleted account's devices still write](ended-account-still-writes.md)
 - [A user who was alone in a group could not delete its account](lone-founder-cannot-end.md)
 - [A repeated purge erased a board that had been brought back](repeated-purge-erases-a-returned-board.md)
+- [A purge overtook a board's return from the trash](purge-overtakes-a-return.md)
+- **Partly open:** [The purge of a detached board erased saved work that had not moved](purge-erases-what-has-not-moved.md)
+- [A detach lost versions, or closed them to their authors](detach-loses-versions.md)
+- [A detach that was given up deleted colleagues' saved work, and said nothing](failed-detach-deletes-saved-work.md)
+- [A file that was removed offline stayed readable on the detached board](removed-file-stays-on-the-detached-board.md)
+- [`untrash` succeeded and did nothing](untrash-succeeds-in-vain.md)
+- [Beside two relays, a detach made every edit of its space time out](waiting-move-holds-up-edits.md)
+- [A purged board stayed readable in the store's files](purged-board-stays-in-the-stores-files.md)
+- [A space's changes let removed users back into its detached boards](space-undoes-a-removal-from-a-board.md)
+- [A removed user read its remover's edits on a detached board, or stayed there behind an add](removal-is-late-on-a-detached-board.md)
+- [A space's changes failed or ended links for its detached boards' sake](follower-misreports-changes.md)
+- [A viewer who followed a detached board was left with refused work](viewer-who-follows-a-move-is-refused.md)
 - **Open for older groups:** [Three relays can make up a checkpoint](made-up-checkpoint.md)
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
