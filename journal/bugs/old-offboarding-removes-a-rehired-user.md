@@ -11,3 +11,6 @@
 **Tests.** `a_backup_does_not_offboard_a_user_who_was_added_again`, `a_late_device_reports_an_add_after_its_call_and_overrides_one_before`, `so_does_a_device_that_had_no_seat_at_its_call` and `an_offboarding_keeps_its_place_among_the_owners_adds`, in `crates/sim/tests/membership/owners/stale_calls.rs`.
 
 **Cost.** The call writes one row for each owned group. A roster holds up to 256 dates, which is about 2 kB.
+
+**Later.** The simulator's histories of teams found that a backup still carried out an offboarding in a group that its user had come to own after the call. The roster now dates that too, and the removal gives way to it.
+`a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_became_the_owner` shows it.

@@ -27,7 +27,7 @@ pub(super) struct Offboarding {
     pub asked_on: Option<u64>,
     /// The groups that got their removal at the call.
     #[serde(deserialize_with = "crate::rows::or_default")]
-    owned: BTreeSet<GroupId>,
+    pub owned: BTreeSet<GroupId>,
     #[serde(skip)]
     lookups: Vec<Lookup>,
     /// The groups that are left. `None` until both users are known to exist, and the inbox has been read.

@@ -28,7 +28,7 @@ const LEFT_BEHIND: &str = "has yet to arrive whole in its own group";
 pub(super) const NO_OFFBOARDING: &str = "the device has no record of an offboarding with that id";
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const ADDED_SINCE: &str =
-    "the user has been added since this was asked; offboard it again if it must go";
+    "the user was added, or the group got its owner, after this was asked; offboard again if it must go";
 pub(super) const DELETION_INTERRUPTED: &str = "the device stopped before the account had ended, so nothing was changed; ask again with the recovery key";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
 /// This follows what cannot be done yet.

@@ -96,7 +96,6 @@ fn a_version_moves_for_its_author_although_a_colleague_is_added_again_during_the
 }
 
 #[test]
-#[should_panic(expected = "BackupRepeatsChange")]
 fn a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_became_the_owner() {
     let (mut world, mut history, [ann, bob, ..], board) = team();
     let [owner, user] = [ann, bob].map(|device| world.user(device));

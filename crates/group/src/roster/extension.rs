@@ -37,6 +37,8 @@ pub(crate) struct Seventh {
     pub notices: SortedMap<UserId, u64>,
     /// The latest epochs that admitted a user, in order and with their dates. The first may stand for earlier ones.
     pub admissions: Vec<(u64, u64)>,
+    /// The date on which the group last got an owner, if that was under these rules.
+    pub owner_named_on: Option<u64>,
     /// With the first key, it gives the id of a group that was founded under these rules.
     pub founding: Option<tessellate_wire::Hash>,
     pub inheritance: super::Inheritance,

@@ -23,6 +23,11 @@ impl Roster {
         self.sixth()?.ownership.owner
     }
 
+    /// `None` if that was before version 7.
+    pub fn owner_named_on(&self) -> Option<u64> {
+        self.seventh()?.owner_named_on
+    }
+
     /// For a group that is deleted and kept: the last date that an epoch of it may have.
     pub fn kept_until(&self) -> Option<u64> {
         self.sixth()?.ownership.kept_until
@@ -104,6 +109,8 @@ impl Draft<'_> {
         self.roster.role(user).ok_or(Reason::UnknownTarget)?;
         if self.ownership()?.owner.replace(user) != Some(user) {
             self.note_change(Subject::Owner);
+            let unix_s = self.unix_s;
+            self.roster.standing.seventh.iter_mut().for_each(|seventh| seventh.owner_named_on = Some(unix_s));
             self.give_role(user, Role::Admin);
             self.given_roles.insert(user);
         }

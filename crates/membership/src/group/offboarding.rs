@@ -251,10 +251,11 @@ impl Group {
         let asked_on = today.saturating_sub(age_s(context, offboarding.asked_on, Some(change)));
         let roster = self.replica.as_ref()?.member.roster();
         let admitted_on = roster.admitted_since(user, self.wishes[&id].known_epoch);
+        let named_on = roster.owner_named_on().filter(|_| !offboarding.owned.contains(&self.id()));
         if roster.role(user).is_none() {
             self.forget_wish(context.host, id);
         // Dates count whole seconds.
-        } else if admitted_on.is_some_and(|date| date.min(today) > asked_on + 1) {
+        } else if admitted_on.max(named_on).is_some_and(|date| date.min(today) > asked_on + 1) {
             self.end_wish(context, id, Part::Refused(Refused(ADDED_SINCE.into())));
         } else {
             visit.cleared = Some(self.wishes[&id].request());
