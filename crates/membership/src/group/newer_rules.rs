@@ -1,12 +1,31 @@
 //! Wishes that only newer rules know. An admin who has one accepts those, whichever devices that leaves behind.
 
-use tessellate_group::{Action, Reason, Role, Roster};
+use tessellate_group::{Action, Reason, Role, Roster, Seat};
 
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::changes::Part;
 
+/// A device that is in use rotates its keys every week.
+const OWNER_ABSENT_S: u64 = 30 * 24 * 3600;
+
 impl Group {
+    /// Whether only devices of an absent owner keep an admin's group from these rules. They may stay away for good.
+    pub(super) fn is_held_back_by_owner(&self, context: &Context, rules: u16) -> bool {
+        let (Some(replica), Some(today)) = (&self.replica, context.host.date()) else { return false };
+        let roster = replica.member.roster();
+        let is_absent = |seat: &Seat| {
+            Some(seat.user) == roster.owner()
+                && (1..today.saturating_sub(OWNER_ABSENT_S)).contains(&seat.keyed_unix_s)
+        };
+        self.info().role == Some(Role::Admin)
+            && !self.is_kept()
+            && roster.oldest_rules() < rules
+            && roster.owner().is_some()
+            && roster.newest_rules() < rules
+            && roster.devices_behind(rules).all(|device| roster.seat(device).is_some_and(is_absent))
+    }
+
     pub(super) fn prepare_for_purge(&mut self, context: &mut Context) {
         let ends_boards = |wish: &Wish| {
             wish.intent.is_none()

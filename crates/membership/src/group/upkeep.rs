@@ -147,6 +147,8 @@ impl Group {
         (roster.filter(|roster| roster.rules_of(device).max(roster.oldest_rules()) < rules))
             .is_some_and(|roster| roster.can_any_follow(rules) || has_intent())
             && self.ask_once(context, Action::FollowRules(rules))
+            || self.is_held_back_by_owner(context, rules)
+                && self.ask_once(context, Action::AcceptRules(rules))
     }
 
     pub(super) fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {

@@ -2,6 +2,7 @@
 
 mod deletion;
 mod ended_users;
+mod limits;
 mod offboarding;
 mod stale_calls;
 
