@@ -130,6 +130,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Nothing is left behind](nothing-is-left-behind.md)
 - [A follower's rights are derived](deriving-a-followers-rights.md)
 - [Deleting an account](deleting-an-account.md)
+- [Calls of many steps](calls-of-many-steps.md)
 
 ## Failures
 

@@ -822,3 +822,23 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - **Open:** [Questions about fenced edits block a cold node](cold-fenced-pages.md)
 - [A recovery that began during a rebuild said at once that it was done](recovery-during-a-rebuild.md)
 - [Questions to a witness read a large row without limit](witnesses-reread-snapshots.md)
+
+## Accounts, owners and signing in
+
+- [A backup carried out an account's deletion that had been refused](backup-carries-out-a-refused-deletion.md)
+- [An account's deletion was refused after it had deleted groups](refused-deletion-has-deleted-groups.md)
+- [Two admins who deleted their accounts at once left a group with a dead admin](two-admins-delete-their-accounts.md)
+- [A deleted account kept its seats in groups that its device had not left](ended-user-keeps-seats.md)
+- [A device called its account deleted while relays lacked the proof](deletion-unknown-to-relays.md)
+- [A deleted account's devices waited for good](ended-device-waits-for-mail.md)
+- [An old offboarding removed a user who had been added again](old-offboarding-removes-a-rehired-user.md)
+- [An offboarded user read what the owner wrote after the call](offboarded-user-reads-later-edits.md)
+- [A refused naming of an owner made its user an admin](refused-owner-becomes-an-admin.md)
+- [`deleteAccount()` overtook edits that a disconnected provider held](deletion-overtakes-disconnected-edits.md)
+- [One sign-in with an outdated vault blocked the current one](outdated-vault-blocks-the-current-one.md)
+- [The package wrapped a recovery key that another device had replaced](package-wraps-a-replaced-key.md)
+- [A signed-in device waited for a member, although its vault would open the board](signed-in-device-leaves-its-vault-unused.md)
+- [A passkey could not finish a sign-in that was cut short](passkey-sign-in-cannot-go-on.md)
+- [The app misnamed three endings in a space](app-misnames-endings.md)
+- [One former group slowed every sync of a device that had signed in](former-group-slows-a-new-device.md)
+- [An owner's absent device held back newer rules](absent-owner-holds-back-rules.md)
