@@ -10,7 +10,7 @@ An editor deletes a password while it reaches only relays A and B. An admin who 
 
 | Option | Result |
 |---|---|
-| A share waits for four relays' witnesses, one of which has any saved edit | Tried, with [this patch](what-a-share-cannot-hide.patch). It ends the leak. No add or link then ends while two relays are down, although a majority is up. |
+| A share waits for four relays' witnesses, one of which has any saved edit | Tried, with [this patch](what-a-share-cannot-hide.patch). The script's add then never ends on the side of three, so nothing leaks. But nor does any add or link end while two relays are down, and `a_member_saves_edits_at_two_relays_that_missed_its_add` fails. |
 | Relays keep records from before a user's joining from it until a renewal has covered them | Not built. It cannot help in the run above, where the newcomer has the password before any late record exists. Where the password too lies only on A and B, it withholds saved edits until a writer returns, and a record can hold both the password and text that stays. Relays would also need the heads that the sharer has read, for every board. |
 | The newcomer's device stores no deleted content | It would pass a search of the store, and hide nothing from changed code. |
 

@@ -106,6 +106,8 @@ fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
     world.run_for(MINUTE);
     cut_from_peers(&mut world, relay(0));
     [ann, eve].into_iter().for_each(|device| crate::pin(&mut world, device, relay(0)));
+    // Bob would carry her record to the other relays.
+    world.cut(bob, relay(0));
     world.tamper(move |packet| if is_page_for(packet, ann) { Fate::Drop } else { Fate::Deliver });
     world.set(eve, group, "key", "earlier");
     crate::await_key(&mut world, ann, group, "key");
