@@ -9,3 +9,6 @@
 **Fix.** Under version 7 a carried end removes the user. Relays carry and vote for only a confirmed one, since the key that signed any other may have been replaced. An add whose packages have all been turned away, with that of the recovery key, is refused: the first test left such a user listed with no seat, where relays cannot find it. In an older group, any device of the user that knows the proof leaves. An offboarding takes an ended user.
 
 **Tests.** `an_add_that_crosses_the_end_leaves_no_seat` and `a_group_that_is_brought_back_has_no_seat_for_an_ended_user`, in `crates/sim/tests/membership/owners/ended_users.rs`.
+
+**Later.** The simulator's histories of teams found two more. The deleting device could bring back a group of its own, where its seat outlasts the user, so an ended device now takes no change. A deletion just after a detach held the edits of the new group, and waited for that detach, so it now holds none while a detach or a purge waits.
+`an_ended_user_does_not_bring_its_own_group_back` and `a_deletion_lets_an_earlier_detach_finish` show them.

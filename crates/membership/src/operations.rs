@@ -272,7 +272,9 @@ impl Membership {
         asked: Asked,
         goals: impl IntoIterator<Item = Goal>,
     ) -> Result<ChangeId, Error> {
-        let group = self.groups.touch(id).ok_or(Error::NotMember)?;
+        // Its seat may outlast its user.
+        let has_ended = self.has_ended();
+        let group = self.groups.touch(id).filter(|_| !has_ended).ok_or(Error::NotMember)?;
         if !group.is_seated() || group.is_kept() && asked != Asked::Change(Change::Undelete) {
             return Err(if group.info().status == Status::Forked { Error::Forked } else { Error::NotMember });
         }

@@ -205,16 +205,21 @@ impl Membership {
 
     /// An account's deletion waits for such a change, and so cannot hold the edits back.
     fn has_change_behind_edits(&self, group: GroupId) -> bool {
-        let mut waiting = self.changes().filter(|it| it.group == Some(group) && it.outcome.is_none());
-        waiting.any(|it| {
-            matches!(
-                it.asked,
-                Asked::CreateGroup
-                    | Asked::CreateInvite { .. }
-                    | Asked::Change(
-                        Change::Add { .. } | Change::SetRole { .. } | Change::SetOwner { .. } | Change::Leave
+        self.changes().filter(|it| it.outcome.is_none()).any(|it| {
+            // These write to the groups of detached boards.
+            matches!(it.asked, Asked::Detach { .. } | Asked::DetachBoard { .. } | Asked::PurgeBoards { .. })
+                || it.group == Some(group)
+                    && matches!(
+                        it.asked,
+                        Asked::CreateGroup
+                            | Asked::CreateInvite { .. }
+                            | Asked::Change(
+                                Change::Add { .. }
+                                    | Change::SetRole { .. }
+                                    | Change::SetOwner { .. }
+                                    | Change::Leave
+                            )
                     )
-            )
         })
     }
 

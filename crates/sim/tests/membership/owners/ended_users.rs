@@ -216,3 +216,30 @@ fn no_device_waits_for_the_mail_that_relays_have_erased() {
         assert_eq!(world.await_outcome(device, join.unwrap()).unwrap_err().code(), Code::Revoked);
     }
 }
+
+#[test]
+fn an_ended_user_does_not_bring_its_own_group_back() {
+    let mut world = World::new(10);
+    let (eve, key) = add_user(&mut world);
+    let group = world.group_of(eve, &[]);
+    world.commit(eve, group, Change::SetOwner { user: world.user(eve) });
+    delete(&mut world, eve, &key);
+    assert_eq!(
+        world.try_change(eve, group, Change::Undelete).map_err(|error| error.code()),
+        Err(Code::NotMember)
+    );
+}
+
+#[test]
+fn a_deletion_lets_an_earlier_detach_finish() {
+    let mut world = World::new(11);
+    let ([(eve, key), _], _, space) = two_admins(&mut world);
+    let (board, _) = world.act(eve, |core| core.create_board(space, tessellate_sim::PLAINTEXT)).unwrap();
+    world.open(eve, board);
+    world.set(eve, board, "key", "value");
+    world.settle();
+    world.detach(eve, board, Some(Role::Admin)).unwrap();
+    let change = world.delete_account(eve, &key).unwrap();
+    let has_outcome = |world: &mut World| world.outcome_count(eve, change) > 0;
+    assert!(world.run_within(seconds(20), has_outcome), "each waits for the other");
+}
