@@ -14,3 +14,4 @@
 
 **Later.** The simulator's histories of teams found that a backup still carried out an offboarding in a group that its user had come to own after the call. The roster now dates that too, and the removal gives way to it.
 `a_backup_does_not_carry_out_an_offboarding_that_was_refused_before_its_user_became_the_owner` shows it.
+They also found that a removal which waited behind the owner's own leave was dropped, and the offboarding called done. It is now refused, as `an_offboarding_behind_the_owners_own_leave_is_refused` shows.

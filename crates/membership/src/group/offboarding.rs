@@ -82,7 +82,7 @@ impl Group {
         }
     }
 
-    /// Call it for each wish that ends. A refused removal matters only if the user is still in a group of the owner's.
+    /// Call it for each wish that ends. A refused removal matters only if the user is still in the group.
     pub(super) fn report_to_offboarding(&self, context: &mut Context, wish: &Wish, part: &Part) {
         let (Some(change), Goal::Act(Action::RemoveUser(user)), Part::Refused(why)) =
             (wish.offboarding, &wish.goal, part)
@@ -90,8 +90,8 @@ impl Group {
             return;
         };
         let roster = self.replica.as_ref().map(|replica| replica.member.roster());
-        let is_owned = self.is_seated() && self.info().owner == Some(context.account.identity().user());
-        if is_owned && !self.has_lapsed(context.host) && roster.is_some_and(|it| it.role(*user).is_some()) {
+        let has_ended = self.info().status == Status::Deleted || self.has_lapsed(context.host);
+        if !has_ended && roster.is_some_and(|it| it.role(*user).is_some()) {
             let why = Refused(format!("in group {}: {why}", self.id()));
             context.changes.add_part(context.host, change);
             context.events.extend(context.changes.end_part(context.host, change, Part::Refused(why)));

@@ -238,7 +238,7 @@ fn a_deletion_lets_an_earlier_detach_finish() {
     world.open(eve, board);
     world.set(eve, board, "key", "value");
     world.settle();
-    world.detach(eve, board, Some(Role::Admin)).unwrap();
+    world.detach(eve, board, Some(Role::Editor)).unwrap();
     let change = world.delete_account(eve, &key).unwrap();
     let has_outcome = |world: &mut World| world.outcome_count(eve, change) > 0;
     assert!(world.run_within(seconds(20), has_outcome), "each waits for the other");

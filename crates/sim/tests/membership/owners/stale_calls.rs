@@ -134,3 +134,16 @@ fn of_two_outsiders_who_are_named_the_owner_only_one_gets_in() {
         assert_eq!(named.map(|user| role(&mut world, ann, group, user).is_some()), [has_first, has_second]);
     }
 }
+
+#[test]
+fn an_offboarding_behind_the_owners_own_leave_is_refused() {
+    let (mut world, [ann, bob, company], group) = company(7);
+    let [admin, editor] = [ann, bob].map(|device| world.user(device));
+    world.kill(ann);
+    world.kill(bob);
+    world.change(company, group, Change::Leave);
+    let change = offboard(&mut world, company, editor, admin);
+    world.run_for(seconds(5));
+    world.start(ann);
+    assert_eq!(world.await_outcome(company, change).unwrap_err().code(), Code::NotMember);
+}
