@@ -107,7 +107,7 @@ fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
     cut_from_peers(&mut world, relay(0));
     [ann, eve].into_iter().for_each(|device| crate::pin(&mut world, device, relay(0)));
     // Bob would carry her record to the other relays.
-    world.cut(bob, relay(0));
+    world.kill(bob);
     world.tamper(move |packet| if is_page_for(packet, ann) { Fate::Drop } else { Fate::Deliver });
     world.set(eve, group, "key", "earlier");
     crate::await_key(&mut world, ann, group, "key");
@@ -118,6 +118,7 @@ fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
     world.wipe(relay(0));
     world.set(ann, group, "key", "later");
     world.stop_tampering();
+    world.start(bob);
     world.settle();
     assert_eq!(world.board(bob, group)["key"], "later");
 }
