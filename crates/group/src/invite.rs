@@ -116,7 +116,7 @@ impl fmt::Display for InviteLink {
 impl FromStr for InviteLink {
     type Err = Malformed;
     fn from_str(text: &str) -> Result<InviteLink, Malformed> {
-        let text = tessellate_wire::codec::without_spaces(text);
+        let text = tessellate_wire::codec::clean_secret(text);
         let (group, secret) = text.split_once('.').ok_or_else(|| Malformed("not an invite link".into()))?;
         Ok(InviteLink { group: group.parse()?, secret: secret.parse::<Seed>()?.into() })
     }

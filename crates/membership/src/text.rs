@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::codec::without_spaces;
+use tessellate_wire::codec::clean_secret;
 use tessellate_wire::{Hash, Malformed, decode, encode};
 
 const CHECKSUM_BYTES: usize = 4;
@@ -13,7 +13,7 @@ pub(super) fn print(kind: &str, value: &impl Serialize) -> String {
 }
 
 pub(super) fn parse<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, Malformed> {
-    let text = without_spaces(text);
+    let text = clean_secret(text);
     let prefix = format!("tsl1-{kind}-");
     let digits = text.strip_prefix(&prefix);
     let digits = digits.ok_or_else(|| Malformed(format!("expected text that starts with {prefix}")))?;

@@ -8,7 +8,7 @@ use hkdf::Hkdf;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tessellate_cipher::{NONCE_BYTES, TAG_BYTES, decrypt, encrypt};
-use tessellate_wire::codec::without_spaces;
+use tessellate_wire::codec::clean_secret;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{Malformed, Rng, UserId, decode, encode};
 
@@ -105,7 +105,7 @@ impl FromStr for Vault {
 impl FromStr for VaultSecret {
     type Err = Malformed;
     fn from_str(text: &str) -> Result<VaultSecret, Malformed> {
-        let bytes = hex::decode(without_spaces(text)).unwrap_or_default();
+        let bytes = hex::decode(clean_secret(text)).unwrap_or_default();
         VaultSecret::new(&bytes).map_err(|error| Malformed(format!("{error}; give them as 64 hex digits")))
     }
 }

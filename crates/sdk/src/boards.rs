@@ -11,6 +11,7 @@ impl Client {
     pub fn open_board(&self, id: BoardId) -> Result<Board> {
         let view = || View::of(crate::board::empty_document(), std::sync::Arc::downgrade(&self.shared.0));
         let mut preloading = self.shared.read(|state| {
+            state.device.check_spelling(id)?;
             Ok((!state.open_boards.contains_key(&id)).then(|| state.device.begin_preloading(id)))
         })?;
         // Outside the lock, so that other boards go on.

@@ -7,6 +7,7 @@ mod demo;
 mod device;
 mod operator;
 mod output;
+mod pipes;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

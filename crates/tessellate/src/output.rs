@@ -8,6 +8,8 @@ use std::path::Path;
 use anyhow::Context;
 use serde_json::Value;
 
+use crate::pipes::Stdout;
+
 #[derive(clap::Args, Clone, Copy)]
 pub struct Format {
     /// Print JSON
@@ -36,7 +38,7 @@ pub fn line(text: impl Display) -> anyhow::Result<()> {
 }
 
 pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()> {
-    let mut output = BufWriter::new(std::io::stdout().lock());
+    let mut output = BufWriter::new(Stdout);
     texts.into_iter().try_for_each(|text| writeln!(output, "{text}"))?;
     Ok(output.flush()?)
 }
@@ -59,9 +61,7 @@ pub fn bytes(content: &[u8], file: Option<&Path>) -> anyhow::Result<()> {
 pub fn copy(mut content: impl Read, file: Option<&Path>) -> anyhow::Result<()> {
     match file {
         Some(path) => write_file(path, content).with_context(|| format!("cannot write {}", path.display())),
-        None => {
-            Ok(std::io::copy(&mut content, &mut std::io::stdout()).and_then(|_| std::io::stdout().flush())?)
-        }
+        None => Ok(std::io::copy(&mut content, &mut Stdout).and_then(|_| Stdout.flush())?),
     }
 }
 

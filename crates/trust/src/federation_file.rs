@@ -103,7 +103,9 @@ pub fn token_text(token: &AdmissionToken) -> String {
 }
 
 pub fn parse_token(text: &str) -> Result<AdmissionToken, Malformed> {
-    let token = hex::decode(text.trim()).ok().and_then(|bytes| tessellate_wire::decode(&bytes).ok());
+    let token = hex::decode(tessellate_wire::codec::clean_secret(text))
+        .ok()
+        .and_then(|bytes| tessellate_wire::decode(&bytes).ok());
     token.ok_or_else(|| Malformed("this is not an admission token".into()))
 }
 

@@ -179,9 +179,16 @@ macro_rules! byte_string {
     };
 }
 
-/// A copied secret without the line breaks and the byte-order mark that editors and mail programs add.
-pub fn without_spaces(text: &str) -> String {
-    text.chars().filter(|letter| !letter.is_whitespace() && *letter != '\u{feff}').collect()
+/// A copied secret as it was printed. Editors, mail programs and phones add line breaks, invisible marks and capitals.
+/// UTF-16 that is read as UTF-8 has zeros and a mark that cannot be read.
+pub fn clean_secret(text: &str) -> String {
+    let is_invisible = |letter: char| {
+        letter.is_whitespace()
+            || letter.is_control()
+            || matches!(letter, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
+            || matches!(letter, '\u{feff}' | char::REPLACEMENT_CHARACTER)
+    };
+    text.chars().filter(|letter| !is_invisible(*letter)).map(|letter| letter.to_ascii_lowercase()).collect()
 }
 
 #[doc(hidden)]

@@ -16,6 +16,7 @@ mod versions;
 mod views;
 mod waits;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_device::membership::{ChangeInfo, DeviceStanding, Enrolment, GroupInfo, RecoveryKey};
 use tessellate_device::{Config, ConnectionId, Device, Store};
 use tessellate_trust::{FederationFile, parse_token};
-use tessellate_wire::{Clock, Hash, Rng, Time};
+use tessellate_wire::{BoardId, Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
 
 use crate::failure::Failure;
@@ -44,6 +45,7 @@ pub struct Core {
     /// As the tabs were last told.
     listed: (Vec<GroupInfo>, Vec<ChangeInfo>),
     groups_stamp: Option<(u64, usize)>,
+    with_refused_work: BTreeSet<BoardId>,
 }
 
 #[derive(Deserialize)]
@@ -223,7 +225,7 @@ impl Core {
         // Every tab offers a token once it is welcomed, so the first request need not be passed on.
         device.renew_tokens();
         device.take_token_request();
-        Core { device, listed: Default::default(), groups_stamp: None }
+        Core { device, listed: Default::default(), groups_stamp: None, with_refused_work: BTreeSet::new() }
     }
 }
 
@@ -232,7 +234,7 @@ fn to_js(value: &impl Serialize) -> Result<JsValue> {
 }
 
 fn digest(secret: &str) -> String {
-    Hash::of("tessellate enrolment secret", &tessellate_wire::codec::without_spaces(secret)).to_string()
+    Hash::of("tessellate enrolment secret", &tessellate_wire::codec::clean_secret(secret)).to_string()
 }
 
 fn clock() -> Clock {

@@ -317,10 +317,14 @@ pub fn read_secret<T: FromStr<Err = tessellate_wire::Malformed>>(
 pub fn read_input<T: FromStr>() -> std::io::Result<String> {
     let (mut text, is_typed) = (String::new(), std::io::stdin().is_terminal());
     let mut input = std::io::stdin().lock().take(MAX_SECRET_BYTES);
-    while text.parse::<T>().is_err()
-        && (text.trim().is_empty() || !is_typed)
-        && input.read_line(&mut text)? > 0
-    {}
+    while text.parse::<T>().is_err() && (text.trim().is_empty() || !is_typed) {
+        let mut line = Vec::new();
+        if input.read_until(b'\n', &mut line)? == 0 {
+            break;
+        }
+        // Windows PowerShell writes UTF-16.
+        text += &String::from_utf8_lossy(&line);
+    }
     Ok(text)
 }
 

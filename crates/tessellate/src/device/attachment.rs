@@ -1,5 +1,6 @@
 //! A board's files. The document's map `attachments` holds each one's name under its id.
 
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::board::{entries, save};
 use super::salvage::Wanted;
 use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
 use crate::output::{self, Format};
+use crate::pipes;
 
 const MAP: &str = "attachments";
 const REDRAW_EVERY: Duration = Duration::from_millis(100);
@@ -28,6 +30,8 @@ pub enum Command {
         #[arg(value_name = "BOARD")]
         board_id: BoardId,
         file: PathBuf,
+        #[arg(skip)]
+        source: Option<File>,
     },
     /// Download an attachment
     Get {
@@ -59,9 +63,19 @@ impl Command {
         Some(Wanted::Attachment(*board_id, *attachment, output.clone()))
     }
 
+    /// Call it before the home is opened.
+    pub fn read_input(&mut self) -> anyhow::Result<()> {
+        let Command::Add { file, source, .. } = self else { return Ok(()) };
+        let opened = pipes::open(file, MAX_BLOB_BYTES as u64 + 1);
+        *source = Some(opened.with_context(|| format!("cannot read {}", file.display()))?);
+        Ok(())
+    }
+
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Add { board_id, file } => add(session, board_id, &file).await,
+            Command::Add { board_id, file, source } => {
+                add(session, board_id, &file, source.expect("it has been read").into()).await
+            }
             Command::Get { board_id, attachment, output } => {
                 get(session, board_id, attachment, output.as_deref()).await.map_err(as_unconfirmed)
             }
@@ -142,9 +156,12 @@ async fn upload(board: &Board, attachment: BlobId, bytes: u64, uploaded: Pending
     }
 }
 
-async fn add(session: &Session, board_id: BoardId, file: &Path) -> anyhow::Result<()> {
-    let source =
-        tokio::fs::File::open(file).await.with_context(|| format!("cannot read {}", file.display()))?;
+async fn add(
+    session: &Session,
+    board_id: BoardId,
+    file: &Path,
+    source: tokio::fs::File,
+) -> anyhow::Result<()> {
     let metadata = source.metadata().await?;
     ensure!(!metadata.is_dir(), "cannot read {}: it is a folder", file.display());
     ensure!(

@@ -24,7 +24,7 @@ use salvage::resume_or_salvage;
 pub use session::NotConfirmed;
 use session::{Session, SessionArguments};
 
-use crate::output;
+use crate::{output, pipes};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -74,6 +74,16 @@ pub struct Family<T: Subcommand> {
 
 impl Command {
     pub async fn run(self, home: PathBuf) -> anyhow::Result<()> {
+        // The others print a few lines, which a pipe holds, and some wait for what their reader does with those.
+        let may_print_much = match &self {
+            Command::Board(Family { command, .. }) => !matches!(command, board::Command::Watch { .. }),
+            other => matches!(other, Command::Attachment(_) | Command::Group(_) | Command::Changes(_)),
+        };
+        let work = self.run_in(home);
+        if may_print_much { pipes::print_after(work).await } else { work.await }
+    }
+
+    async fn run_in(self, home: PathBuf) -> anyhow::Result<()> {
         match self {
             Command::Init(init) => init.command.run(&home, init.session).await,
             Command::Recover(recover) => recover.command.run(&home, recover.session).await,
@@ -102,11 +112,15 @@ impl Command {
                 }
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }
-            Command::Board(Family { command, session }) => {
+            Command::Board(Family { mut command, session }) => {
+                if let board::Command::Import(import) = &mut command {
+                    import.read_input()?;
+                }
                 let wanted = command.wanted();
                 resume_or_salvage(&home, session, wanted, async |session| command.run(session).await).await
             }
-            Command::Attachment(Family { command, session }) => {
+            Command::Attachment(Family { mut command, session }) => {
+                command.read_input()?;
                 let wanted = command.wanted();
                 resume_or_salvage(&home, session, wanted, async |session| command.run(session).await).await
             }

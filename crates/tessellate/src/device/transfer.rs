@@ -22,16 +22,27 @@ pub struct Import {
     /// Keep deleted content, as a document with `gc: false` does. The board does so from then on
     #[arg(long)]
     keep_history: bool,
+    #[arg(skip)]
+    update: Vec<u8>,
 }
 
 impl Import {
+    /// Call it before the home is opened.
+    pub fn read_input(&mut self) -> anyhow::Result<()> {
+        self.update = read_update(&self.file).with_context(|| self.failure())?;
+        Ok(())
+    }
+
+    fn failure(&self) -> String {
+        format!("cannot import {}", self.file.display())
+    }
+
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let failure = || format!("cannot import {}", self.file.display());
-        let update = read_update(&self.file).with_context(failure)?;
+        let (update, failure) = (&self.update, || self.failure());
         let board = session.prepare_board(self.board_id).await?;
         let import = || {
             let edit =
-                if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
+                if self.keep_history { board.import_with_history(update) } else { board.import(update) };
             edit.with_context(failure)
         };
         let (is_synced, edit) = (board.status()?.is_synced, import()?);

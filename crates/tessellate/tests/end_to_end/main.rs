@@ -30,6 +30,7 @@ mod operations;
 mod outsiders;
 mod owners;
 mod packaging;
+mod pipes;
 mod platforms;
 mod presence;
 mod relieving;

@@ -106,7 +106,7 @@ fn a_mistyped_id_makes_no_board() {
     let mut mistyped = alice.ok(&["board", "create", &group]);
     let digit = if mistyped.pop() == Some('0') { '1' } else { '0' };
     mistyped.push(digit);
-    assert_eq!(alice.ok(&["board", "show", &mistyped]), "");
+    alice.refused(&["board", "show", &mistyped], "no such board");
     alice.refused(&["board", "set", &mistyped, "key", "value"], "no such board");
     assert_eq!(alice.ok(&["board", "list", &group]).lines().count(), 2);
 }

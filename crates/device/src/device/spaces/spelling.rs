@@ -42,7 +42,7 @@ fn is_mistyped(key: BoardKey) -> bool {
 
 impl<S: Store, D: Document> Device<S, D> {
     /// A board that the device stores or has a title for is real, since release 0.7 may have made it of a mistyped id.
-    pub(in crate::device) fn check_spelling(&self, id: BoardId) -> Result<(), Error> {
+    pub fn check_spelling(&self, id: BoardId) -> Result<(), Error> {
         let titles = self.spaces.indexes.get(&id.group).and_then(|index| index.titles.as_ref());
         let is_made_up = !id.is_first()
             && is_mistyped(id.key)
