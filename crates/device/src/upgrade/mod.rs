@@ -2,6 +2,8 @@
 
 mod charter;
 mod followings;
+#[cfg(test)]
+mod pinned_rows;
 
 use std::collections::BTreeSet;
 
