@@ -72,6 +72,20 @@ test('a keystroke passes a flood of calls, but not a removal', () => {
   assert.deepEqual(handled.slice(MANY + 1), ['removal', 'second']);
 });
 
+test('nor does a keystroke wait behind the files of its own board, or a wait for its last one', () => {
+  const inbox = new Inbox({ requestTurn: () => undefined, core: { prepareBoard: () => true } }, () => true);
+  const add = (request: object, handle: () => void = () => undefined) =>
+    inbox.add({ tab: 'tab', request: request as Request, subject: 'board', handle });
+  const call = (method: string) => add({ type: 'call', method, args: ['board'] });
+  let typed = 0;
+  range(MANY).forEach(() => call('addAttachment'));
+  call('flushBoard');
+  add({ type: 'edit', view: 'a' }, () => typed++);
+  call('exportBoard');
+  add({ type: 'edit', view: 'a' }, () => typed++);
+  assert.equal(typed, 1);
+});
+
 test('calls of whenSaved are not all visited for each change, and share a flush', async () => {
   const saving = { state: 'saving', borrows: false, end: undefined } as const;
   let [looks, flushes, isStored] = [0, 0, false];

@@ -21,7 +21,12 @@ impl Membership {
         self.is_account_settled() && !(self.owes_seats() && self.may_act())
     }
 
-    /// The same, and it has read its user's mail since it was last offline, and has a majority in reach.
+    /// Whether it lists no group, and relays have yet to answer for one to which its user has been invited.
+    pub fn awaits_first_group(&self) -> bool {
+        self.confirmed_groups().next().is_none() && self.groups.any(Group::is_getting_in)
+    }
+
+    /// Like [`Self::is_account_published`], and it has read its user's mail since it was last offline, and has a majority in reach.
     pub fn is_account_synced(&self) -> bool {
         let is_fresh = self.has_majority && self.shared.stale.is_empty();
         (is_fresh || !self.may_act()) && self.is_account_published()

@@ -183,7 +183,7 @@ export class Board extends Group {
     return this.client.tab.call('recoverBoard', this.id);
   }
 
-  /** Erases this device's refused edits and attachments, which ends the state `refused`. */
+  /** Erases this device's refused edits and attachments, with those of its synced subdocuments, which ends the state `refused`. */
   discardRefused(): Promise<void> {
     return this.client.tab.call('discardRefused', this.id);
   }

@@ -27,6 +27,8 @@ export interface Rule<Arguments = never> {
   /** It hands the device work for the board that it names first, or for a list. */
   stores?: true;
   downloads?: true;
+  /** It may begin while the disk is full. */
+  freesRoom?: true;
 }
 
 const AT_ONCE = {} as const;
@@ -34,6 +36,7 @@ const CHANGES = { lane: 'members', after: 'edits' } as const;
 const SHUTS_OUT_EVERYWHERE = { lane: 'members', shutsOut: true, isEverywhere: true } as const;
 const OPENS = { lane: 'content', opens: true } as const;
 const OPENS_AFTER_EDITS = { ...OPENS, after: 'edits' } as const;
+const ERASES = { lane: 'content', freesRoom: true } as const;
 const DOWNLOADS = { opens: true, downloads: true } as const;
 const entry = ([board, space]: [BoardId, SpaceId, ...unknown[]]): [SpaceId, BoardId[]] => [space, [board]];
 
@@ -72,7 +75,7 @@ const RULES: { [M in keyof Calls]: Rule<Parameters<Calls[M]>> } = {
   offboard: SHUTS_OUT_EVERYWHERE,
   groupsAwaiting: AT_ONCE,
   dismissChange: AT_ONCE,
-  clearBoard: { lane: 'content' },
+  clearBoard: ERASES,
 
   followList: AT_ONCE,
   syncList: AT_ONCE,
@@ -93,8 +96,8 @@ const RULES: { [M in keyof Calls]: Rule<Parameters<Calls[M]>> } = {
   exportBoard: OPENS_AFTER_EDITS,
   recoverBoard: OPENS,
   refusedEdits: { lane: 'content', after: 'edits' },
-  discardRefused: { lane: 'content' },
-  discardRefusedInSpace: { lane: 'content' },
+  discardRefused: ERASES,
+  discardRefusedInSpace: ERASES,
 
   versions: OPENS,
   version: OPENS,
@@ -112,7 +115,7 @@ const RULES: { [M in keyof Calls]: Rule<Parameters<Calls[M]>> } = {
   extendAttachment: AT_ONCE,
   finishAttachment: AT_ONCE,
   savedShare: AT_ONCE,
-  removeAttachment: { ...OPENS, stores: true },
+  removeAttachment: { ...OPENS, stores: true, freesRoom: true },
   attachment: DOWNLOADS,
   readAttachment: DOWNLOADS,
   endTransfer: AT_ONCE,

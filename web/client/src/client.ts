@@ -33,7 +33,7 @@ import type {
 const CLOSE_WAIT_MS = 30_000;
 
 export interface ClientEvents {
-  /** The list of boards changed, or the members, title, invites, date or unread mark of one. */
+  /** The list of boards changed, or the members, title, invites, date or unread mark of one, or whether it has refused work. */
   boards: (boards: BoardInfo[]) => void;
   /** A change was asked for, in any tab, or has ended. */
   changes: (changes: ChangeInfo[]) => void;

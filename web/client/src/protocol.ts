@@ -160,7 +160,9 @@ export type Request =
   /** A call is sent to each host until one answers. After a failure, which it may have caused, it may only be resumed. */
   | { type: 'call'; id: number; method: keyof Calls; args: unknown[]; mayStart: boolean }
   /** The tab has the reply, and will not send that call again. */
-  | { type: 'answered'; id: number };
+  | { type: 'answered'; id: number }
+  /** The tab has opened all its views at this host. */
+  | { type: 'reported' };
 
 /** Plain JavaScript may give `null`, as from `localStorage`. */
 export function secretOf({ linkCode, recoveryKey, signIn }: Options): Hello['secret'] {

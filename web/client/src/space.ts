@@ -39,7 +39,7 @@ export class Space extends Group {
   /** Resolves once this device's edits, titles and attachments on all the boards are saved. Rejects if some were refused. */
   async flush(): Promise<void> {
     await this.batch?.made;
-    await this.client.tab.flush(this.group);
+    await this.client.tab.flush(this.group, { needsRoom: false });
     return this.client.tab.call('flushSpace', this.group);
   }
 

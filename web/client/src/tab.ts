@@ -176,21 +176,24 @@ export class Tab {
     for (const view of this.views.values()) view.leave();
   }
 
-  /** Resolves once all that the views have, of one group or any, is on disk. It rejects if that cannot be. */
-  async flush(group = ''): Promise<void> {
+  /**
+   * Resolves once all that the views have, of one group or any, is on disk. It rejects if that cannot be.
+   * Unless it `needsRoom`, work that relays have saved will do while the disk is full.
+   */
+  async flush(group = '', { needsRoom = true } = {}): Promise<void> {
     const reads = [...this.reading].flatMap(([read, { board, mayStall }]) =>
       (group ? board.startsWith(group) : !mayStall) ? [read] : [],
     );
     if (reads.length > 0) await Promise.allSettled(reads);
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
-    await this.call('flush');
-    const awaitsList = await this.call('flush');
+    await this.call('flush', needsRoom);
+    const awaitsList = await this.call('flush', needsRoom);
     const stored = [...this.views.values()]
       .filter(({ board }) => board.startsWith(group))
       .map((view) => view.store());
     // Nothing is cut short because something else has failed. The last call covers views that have gone meanwhile.
     await Promise.allSettled(stored);
-    if (this.isStoring()) await this.call('flush');
+    if (this.isStoring()) await this.call('flush', needsRoom);
     await Promise.all(stored);
     // A group's own flush goes on waiting for that.
     if (awaitsList && !group)
@@ -300,6 +303,7 @@ export class Tab {
     this.host = host;
     this.line = line;
     for (const view of this.views.values()) view.open();
+    this.send({ type: 'reported' });
     for (const { request } of this.calls.values()) this.send(request);
   }
 }

@@ -144,6 +144,10 @@ export interface BoardInfo extends BoardSummary {
   owner?: UserId;
   /** The group is deleted, and its owner can take that back until then. In milliseconds, as for `Date`. */
   keptUntil?: number;
+  /** Set once a further board of the group has been purged. */
+  hasPurgedBoards?: boolean;
+  /** For a deleted group, whether this device has any of its boards. */
+  hasCopy?: boolean;
   /** Rises with every change to the members or their keys. */
   epoch: number;
   /** Equal on two devices exactly when they agree on every epoch so far. */

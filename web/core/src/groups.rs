@@ -41,9 +41,7 @@ struct Terms {
 impl Core {
     pub fn groups(&mut self) -> Result<JsValue> {
         let groups = Vec::from_iter(self.device.membership().confirmed_groups().cloned());
-        to_js(&Vec::from_iter(
-            groups.iter().map(|info| views::Group::of(info, self.device.first_board(info.group))),
-        ))
+        to_js(&Vec::from_iter(groups.iter().map(|info| views::Group::of(info, &mut self.device))))
     }
 
     /// Whether `groups` or `changes` differ since the last call. Not every difference has an event.
@@ -92,9 +90,10 @@ impl Core {
 
     #[wasm_bindgen(js_name = isAccountSettled)]
     pub fn is_account_settled(&self) -> Result<bool> {
-        match self.device.membership().standing() {
+        let membership = self.device.membership();
+        match membership.standing() {
             standing if standing.is_turned_down() => Err(standing.into()),
-            _ => Ok(self.device.membership().is_account_published()),
+            _ => Ok(membership.is_account_published() && !membership.awaits_first_group()),
         }
     }
 

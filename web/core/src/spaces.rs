@@ -119,6 +119,14 @@ impl Core {
         Ok(self.device.boards_with_work(group.parse()?).iter().map(ToString::to_string).collect())
     }
 
+    /// The groups in which a board has got refused work since the last call, or is rid of it.
+    #[wasm_bindgen(js_name = takeGroupsWithRefusals)]
+    pub fn take_groups_with_refusals(&mut self) -> Vec<String> {
+        let now = self.device.boards_with_set_aside_work().collect();
+        let before = std::mem::replace(&mut self.with_refused_work, now);
+        before.symmetric_difference(&self.with_refused_work).map(|id| id.group.to_string()).collect()
+    }
+
     /// The id by which events name the board.
     #[wasm_bindgen(js_name = boardId)]
     pub fn board_id(&self, board: &str) -> Result<String> {

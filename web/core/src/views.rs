@@ -140,6 +140,10 @@ pub struct Group {
     owner: Option<UserId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     kept_until: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    has_purged_boards: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    has_copy: Option<bool>,
     epoch: u64,
     fingerprint: Hash,
     updated_at: f64,
@@ -294,7 +298,8 @@ impl From<Role> for membership::Role {
 }
 
 impl Group {
-    pub fn of(info: &GroupInfo, first_board: Option<device::BoardInfo>) -> Group {
+    pub fn of(info: &GroupInfo, core: &mut Core) -> Group {
+        let first_board = core.first_board(info.group);
         let access = match info.status {
             Status::Creating => "creating",
             Status::Joining => "joining",
@@ -313,6 +318,8 @@ impl Group {
             role: role.map(Role::from),
             owner: info.owner,
             kept_until: info.kept_until_unix_s.map(|unix_s| unix_s as f64 * 1e3),
+            has_purged_boards: core.has_purged_boards(id).then_some(true),
+            has_copy: (info.status == Status::Deleted).then(|| core.holds_boards(id)),
             epoch,
             fingerprint,
             updated_at: first_board.as_ref().map_or(0.0, |board| board.updated_unix_s as f64 * 1e3),

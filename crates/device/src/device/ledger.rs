@@ -154,6 +154,11 @@ impl<S: Store, D: Document> Device<S, D> {
             .filter(|id| self.work_on(*id).has_refused_work())
     }
 
+    /// Those of them whose work has left the outbox, in no order. It is quick enough to ask after each turn.
+    pub fn boards_with_set_aside_work(&self) -> impl Iterator<Item = BoardId> {
+        self.outbox.boards_with_refused_work()
+    }
+
     /// The first board, and the group's others that may have unsaved or refused work.
     pub fn boards_with_work(&self, group: GroupId) -> BTreeSet<BoardId> {
         let mut boards = self.active_boards(group);

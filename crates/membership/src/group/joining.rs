@@ -259,7 +259,7 @@ impl Group {
     }
 
     /// The same for any group to which it has been invited.
-    pub(super) fn is_getting_in(&self) -> bool {
+    pub fn is_getting_in(&self) -> bool {
         let is_busy = |seeking: &Seeking| {
             seeking.denied_at_attempt == 0
                 || seeking.knock.as_ref().is_some_and(|knock| knock.is_admitted.is_none())

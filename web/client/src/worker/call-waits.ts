@@ -3,6 +3,7 @@
 import { ruleOf } from '../call-rules.js';
 import type { Request } from '../protocol.js';
 import type { BoardId, SpaceId } from '../types.js';
+import type { AbsentTabs } from './absent-tabs.js';
 import type { Driver } from './driver.js';
 import type { Inbox } from './inbox.js';
 import type { Lists } from './lists.js';
@@ -18,6 +19,7 @@ export class CallWaits {
     private readonly inbox: Inbox,
     private readonly lists: Lists,
     private readonly boards: ReadonlyMap<BoardId, OpenBoard>,
+    private readonly absent: AbsentTabs,
   ) {}
 
   /** Returns nothing if the call can begin now. `views` are those of its tab. */
@@ -57,7 +59,9 @@ export class CallWaits {
   private askTabs(): () => boolean {
     for (const board of this.boards.values()) board.askAboutUnsent();
     const endMs = performance.now() + ANSWER_WITHIN_MS;
-    return () => performance.now() > endMs || ![...this.boards.values()].some((board) => board.awaitsAnswers);
+    const awaitsAnswers = () =>
+      this.absent.areAny || [...this.boards.values()].some((board) => board.awaitsAnswers);
+    return () => performance.now() > endMs || !awaitsAnswers();
   }
 
   /** Offline no list can be synced, and the caller is told that some work is not stored. */

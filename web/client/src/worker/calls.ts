@@ -57,6 +57,7 @@ export function makeCalls(
     reading.add(work);
     return work.finally(() => reading.delete(work));
   };
+  const withSubdocuments = (board: BoardId) => [board, ...driver.core.subdocumentsWithWork(board)];
   /** A second run would erase work that has been refused since. */
   const discardRefused = async (boards: BoardId[], once: Once) => {
     const discards: Promise<void>[] = [];
@@ -75,11 +76,11 @@ export function makeCalls(
   };
   return (once: Once, callerGone: AbortSignal) => ({
     /** Resolves to whether a call is left that waits for a list, which cannot be synced now. */
-    flush: async () => {
+    flush: async (needsRoom: boolean) => {
       await Promise.allSettled(reading);
       driver.act((core) => core.checkpoint());
       const lackOfRoom = await driver.durableOrFull();
-      if (lackOfRoom) throw lackOfRoom;
+      if (lackOfRoom && needsRoom) throw lackOfRoom;
       return awaitsList();
     },
     offerToken: (token: string | undefined, federation: string) =>
@@ -164,7 +165,7 @@ export function makeCalls(
       await driver.disk.database.shred();
     },
     exportBoard: (board: BoardId, acceptsOwnCopy: boolean) => openBoard(board).export(acceptsOwnCopy),
-    refusedEdits: (board: BoardId) => driver.core.refusedEdits(board),
+    refusedEdits: (board: BoardId) => withSubdocuments(board).flatMap((one) => driver.core.refusedEdits(one)),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
     ...makeOwnerCalls(driver, once),
     ...makeVersionCalls(driver, openBoard, once, callerGone),
@@ -178,8 +179,8 @@ export function makeCalls(
       await lists.flush(driver.core.boardsWithWork(space));
       await driver.until((core) => !core.isMovingIn(space) || undefined);
     },
-    flushBoard: (board: BoardId, withSubdocuments: boolean) =>
-      lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]),
+    flushBoard: (board: BoardId, isOutermost: boolean) =>
+      lists.flush(isOutermost ? withSubdocuments(board) : [board]),
     createBoards: (space: SpaceId, titles: string[]) =>
       stored(() =>
         once((core) =>
@@ -225,7 +226,7 @@ export function makeCalls(
       openBoard(board).keepStranded(key, contents),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
-    discardRefused: (board: BoardId) => discardRefused([board], once),
+    discardRefused: (board: BoardId) => discardRefused(withSubdocuments(board), once),
 
     addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
       const add = async () => {

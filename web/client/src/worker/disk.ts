@@ -1,6 +1,6 @@
 // Batches the device's writes. Only the host writes, one transaction at a time.
 
-import { isFull } from '../errors.js';
+import { TessellateError, isFull, messageOf } from '../errors.js';
 import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
 import { type KeyRange, Rows, type Write } from './core.js';
@@ -42,9 +42,14 @@ export function notShredded(reason: string): Error {
   return new Error(`it is erased, but may stay in the store's files until a later start: ${reason}`);
 }
 
+export function waitsForRoom(lackOfRoom: Error): TessellateError {
+  return new TessellateError('store-failed', `the device's writes wait for room: ${messageOf(lackOfRoom)}`);
+}
+
 export interface Owner {
   /** The rows of the attachments that relays can supply again. */
   cachedAttachments(): Uint8Array<ArrayBuffer>[];
+  hasUnstoredCalls(): boolean;
   handleFull(): void;
 }
 
@@ -122,6 +127,8 @@ export class Disk {
         const hasMadeRoom = await this.database.makeRoom?.(this.owner.cachedAttachments());
         // Starting again also drops a download or an attachment that does not fit, which would hold up every edit.
         if (hasMadeRoom || this.writes.some(storesChunk)) throw error;
+        // And it takes back the calls that have begun, of which nothing has been sent yet.
+        if (!this.lackOfRoom && this.owner.hasUnstoredCalls()) throw error;
         this.noteFull(error);
         await new Promise((resolve) => setTimeout(resolve, RETRY_AFTER_MS));
       }

@@ -6,6 +6,7 @@ import type { Core, CoreEvent, Outcome, Turn, Write } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';
 import { Links } from './links.js';
+import { InOrder } from './turns.js';
 import { type Concern, Waits } from './waits.js';
 
 export class Driver {
@@ -13,6 +14,7 @@ export class Driver {
     (connection, frame) => this.act((core) => core.handleFrame(connection, frame)),
     (connection) => this.act((core) => core.handleClosed(connection)),
   );
+  private readonly sending = new InOrder();
   private readonly planTurn = behindInput(() => this.takeTurn());
   /** Of the changes that ended in the last turn. */
   private readonly outcomes = new Map<number, Outcome>();
@@ -30,7 +32,8 @@ export class Driver {
     readonly disk: Disk,
     private readonly onTurn: (events: CoreEvent[]) => void,
     private readonly onLoaded: () => void,
-    private readonly beforeTurn: () => void,
+    /** Returns whether the turn may send nothing before its writes are on disk. */
+    private readonly beforeTurn: () => boolean,
   ) {}
 
   /** Calls the core, and has a turn follow. */
@@ -89,11 +92,12 @@ export class Driver {
   private takeTurn(): void {
     this.isTurnDue = false;
     this.core.setClock();
-    this.beforeTurn();
+    const isHeld = this.beforeTurn();
     const { writes, shreds, outputs, events, deadlineMs } = this.core.endTurn() as Turn;
     this.disk.write(writes, shreds);
+    if (isHeld) this.sending.run(this.disk.syncedOrFull(), () => undefined);
     for (const output of outputs) {
-      if (output.type !== 'sync') this.links.carryOut(output);
+      if (output.type !== 'sync') this.sending.run(false, () => this.links.carryOut(output));
       else void this.disk.synced().then(() => this.act((core) => core.handleSynced()));
     }
     this.setAlarm(deadlineMs);

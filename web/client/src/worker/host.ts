@@ -1,14 +1,7 @@
 // Runs the device for every tab.
 
-import {
-  TessellateError,
-  VACANT,
-  failureOf,
-  hasDevice,
-  messageOf,
-  storageCleared,
-  wrongKey,
-} from '../errors.js';
+import { ruleOf } from '../call-rules.js';
+import { TessellateError, VACANT, failureOf, hasDevice, storageCleared, wrongKey } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names, secretOf } from '../protocol.js';
 import type {
   FromHost,
@@ -23,10 +16,11 @@ import type {
   ToTab,
 } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
+import { AbsentTabs } from './absent-tabs.js';
 import { CallWaits } from './call-waits.js';
 import { makeCalls } from './calls.js';
 import { Core, type CoreEvent, type Rows, rethrowTrap } from './core.js';
-import { type Database, Disk } from './disk.js';
+import { type Database, Disk, waitsForRoom } from './disk.js';
 import { Driver } from './driver.js';
 import { Inbox } from './inbox.js';
 import { EVERY_KEY } from './keys.js';
@@ -34,6 +28,7 @@ import { Lists, PAUSE_PER_WORK } from './lists.js';
 import { OpenBoard } from './open-board.js';
 import { encrypt, loadDevice } from './rows.js';
 import { StartedCalls } from './started-calls.js';
+import { InOrder } from './turns.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
@@ -48,6 +43,8 @@ export interface Surroundings {
   heldLocks(): Promise<string[]>;
   /** Killing the process must lose nothing that a document has shown, so updates wait for the disk. */
   showsOnlyStored?: boolean;
+  /** Then none is blocked while another makes a call. */
+  tabsShareThread?: boolean;
   /** The network has come back. */
   onOnline?(listener: () => void): void;
 }
@@ -66,6 +63,7 @@ export class Host {
   private readonly inbox: Inbox;
   private readonly spaces: Lists;
   private readonly waits: CallWaits;
+  private readonly absent: AbsentTabs;
   private readonly started: StartedCalls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
@@ -125,6 +123,7 @@ export class Host {
     this.term = database.term;
     const disk = new Disk(database, {
       cachedAttachments: () => core.cachedAttachments(),
+      hasUnstoredCalls: () => this.started.unstored > 0,
       handleFull: () => this.tabs.forEach((tab) => this.tellIfFull(tab)),
     });
     this.storedChange = this.newestChange();
@@ -135,7 +134,7 @@ export class Host {
       () => this.inbox.advance(),
       () => {
         this.inbox.beginTurn();
-        this.started.store();
+        return this.started.store();
       },
     );
     this.inbox = new Inbox(this.driver, (id) => !!this.boards.get(id)?.isLoaded);
@@ -145,7 +144,10 @@ export class Host {
       (news) => this.tellAll(news),
       () => this.tellFirstBoards(),
     );
-    this.waits = new CallWaits(this.driver, this.inbox, this.spaces, this.boards);
+    this.absent = new AbsentTabs(start.device, worker.tabsShareThread ? [] : locks, (name, listener) =>
+      worker.onLockFree(name, listener),
+    );
+    this.waits = new CallWaits(this.driver, this.inbox, this.spaces, this.boards, this.absent);
     this.calls = makeCalls(
       this.driver,
       this.spaces,
@@ -154,6 +156,7 @@ export class Host {
         [...this.boards.keys()].filter((id) => id.startsWith(group)).forEach((id) => this.dropBoard(id)),
       (news) => this.tellAll(news),
       (group) =>
+        this.absent.areAny ||
         this.waits.awaitsList(group) ||
         [...this.boards.values()].some((board) => board.id.startsWith(group ?? '') && board.awaitsEdits),
       () => this.waits.awaitsList(),
@@ -187,6 +190,7 @@ export class Host {
 
   private handle(tab: Guest, message: Exclude<ToHost, Hello>, failed?: { error: unknown }): void {
     if (message.type === 'call') return void this.answer(tab, message, failed);
+    if (message.type === 'reported') return this.absent.forget(message.tab);
     if (message.type === 'answered') return this.started.forget(message.tab, message.id);
     try {
       this.receiveFromView(tab, message);
@@ -231,8 +235,7 @@ export class Host {
 
   private tellIfFull(tab: Guest): void {
     const { lackOfRoom } = this.driver.disk;
-    if (lackOfRoom)
-      tab.tell({ type: 'full', reason: `the device's writes wait for room: ${messageOf(lackOfRoom)}` });
+    if (lackOfRoom) tab.tell({ type: 'full', reason: waitsForRoom(lackOfRoom).message });
   }
 
   private addTab(id: string): Guest {
@@ -265,7 +268,7 @@ export class Host {
 
   /** Holds updates back until they are stored, if a call may have made them, and other messages behind them. */
   private behindDisk(post: Guest['tell']): Guest['tell'] {
-    let [last, waiting] = [Promise.resolve(), 0];
+    const inOrder = new InOrder();
     return (message) => {
       const shows = 'updates' in message && message.updates.length > 0;
       const stored =
@@ -273,12 +276,7 @@ export class Host {
         (this.worker.showsOnlyStored
           ? this.driver.durable()
           : this.started.unstored > 0 && this.driver.durableOrFull());
-      if (!stored && waiting === 0) return post(message);
-      waiting++;
-      last = Promise.all([last, stored]).then(() => {
-        waiting--;
-        post(message);
-      });
+      inOrder.run(stored, () => post(message));
     };
   }
 
@@ -288,7 +286,7 @@ export class Host {
     failed?: { error: unknown },
   ): Promise<void> {
     const { id, method, args, mayStart } = call;
-    const calls = this.calls(this.started.once(call.tab, id, mayStart), tab.life.signal);
+    const calls = this.calls(this.started.once(call.tab, id, mayStart, ruleOf(method)), tab.life.signal);
     const reply = () => ({ type: 'reply', id, isListed: this.started.has(call.tab, id) }) as const;
     try {
       if (failed) throw failed.error;
@@ -373,7 +371,9 @@ export class Host {
         this.boards.get(event.board)?.handleEvent(event);
       }
     }
-    if (this.core.haveGroupsChanged()) this.tellLists();
+    const withRefusals = this.core.takeGroupsWithRefusals();
+    for (const group of withRefusals) this.spaces.handleChange(group);
+    if (this.core.haveGroupsChanged() || withRefusals.length > 0) this.tellLists();
     this.tellViews();
   }
 

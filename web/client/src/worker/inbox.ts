@@ -175,8 +175,12 @@ function begin(entry: Entry): void {
 
 function holdsUp(earlier: Entry, ofView: Entry): boolean {
   const { rule, subject } = earlier;
-  if (rule.lane !== 'members') return subject === ofView.subject || viewOf(earlier) === viewOf(ofView);
-  return !!rule.isEverywhere || (subject !== undefined && !!ofView.subject?.startsWith(subject));
+  if (rule.lane === 'members')
+    return !!rule.isEverywhere || (subject !== undefined && !!ofView.subject?.startsWith(subject));
+  if (viewOf(earlier) === viewOf(ofView)) return true;
+  // Other calls, such as a wait or a new attachment, neither read the document nor change it.
+  const isAboutDocument = !!viewOf(earlier) || rule.lane === 'content' || (!!rule.opens && !rule.downloads);
+  return isAboutDocument && subject === ofView.subject;
 }
 
 function viewOf({ request }: Entry): string | undefined {

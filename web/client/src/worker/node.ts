@@ -37,6 +37,7 @@ const surroundings: Surroundings = {
   onMessage: (listener) =>
     port.on('message', (message: ToHost | 'stop') => message === 'stop' || listener(message)),
   showsOnlyStored: true,
+  tabsShareThread: true,
   heldLocks: () => Promise.resolve(start.locks ?? []),
   onLockFree(name, listener) {
     const channel = new BroadcastChannel(names.freed(name));

@@ -226,7 +226,19 @@ export class OpenBoard {
     this.placeUnder(outermost);
     this.load();
     if (this.submit(contents.update, contents) === 'unsupported') this.keepRefused(contents.update);
-    await this.store(undefined);
+    const stored = this.store(undefined);
+    if (!(await this.isSavedWithoutRoom())) await stored;
+  }
+
+  /** While the disk is full, it waits until relays have saved the board's work, or there is room. */
+  private async isSavedWithoutRoom(): Promise<boolean> {
+    const outcome = () => {
+      const { saving, refused } = this.status();
+      return this.driver.disk.lackOfRoom ? !(saving || refused) || undefined : false;
+    };
+    return (
+      !!(await this.driver.durableOrFull()) && this.driver.until(outcome, { subject: this.id, isTimed: true })
+    );
   }
 
   /** Keeps as refused what a document cannot send, in place of what it has kept before. */

@@ -1,9 +1,11 @@
 // Makes a call take effect once, however many hosts are asked. What starting it returned is stored in one batch with
 // its effect, and nothing reaches a relay or a document before that batch is on disk. So a call that is not listed has
-// had none.
+// had none. While the disk is full no call begins, unless it frees room.
 
+import type { Rule } from '../call-rules.js';
 import { TessellateError } from '../errors.js';
 import type { Core } from './core.js';
+import { waitsForRoom } from './disk.js';
 import type { Driver } from './driver.js';
 
 const NOTE = 'started calls';
@@ -21,6 +23,7 @@ export class StartedCalls {
   /** How many starts have yet to reach the disk. */
   unstored = 0;
   private hasChanged = false;
+  private hasStarted = false;
 
   constructor(
     private readonly driver: Driver,
@@ -34,7 +37,7 @@ export class StartedCalls {
     return this.tabs[tab]?.[call] !== undefined;
   }
 
-  once(tab: string, call: number, mayStart: boolean): Once {
+  once(tab: string, call: number, mayStart: boolean, { freesRoom }: Rule): Once {
     const once = <T>(start: (core: Core) => T) => {
       const earlier = this.tabs[tab]?.[call];
       if (earlier) return earlier.result as T;
@@ -43,7 +46,10 @@ export class StartedCalls {
           'interrupted',
           'the device failed before it had stored the request, which has no effect',
         );
+      const { lackOfRoom } = this.driver.disk;
+      if (lackOfRoom && !freesRoom) throw waitsForRoom(lackOfRoom);
       this.unstored++;
+      this.hasStarted = true;
       void this.driver.durableOrFull().then(() => this.unstored--);
       const result = this.driver.act(start);
       (this.tabs[tab] ??= {})[call] = { result };
@@ -61,12 +67,14 @@ export class StartedCalls {
     if (this.tabs[tab] && Reflect.deleteProperty(this.tabs, tab)) this.noteChange();
   }
 
-  /** Call it just before each turn. Thousands of calls may have begun or ended since the last. */
-  store(): void {
-    if (!this.hasChanged) return;
-    this.hasChanged = false;
+  /** Call it just before each turn. Thousands of calls may have begun or ended since the last. Returns whether any has begun. */
+  store(): boolean {
+    const { hasStarted, hasChanged } = this;
+    this.hasStarted = this.hasChanged = false;
+    if (!hasChanged) return hasStarted;
     const hasAny = Object.values(this.tabs).some((calls = {}) => Object.keys(calls).length > 0);
     this.driver.core.setNote(NOTE, hasAny ? JSON.stringify(this.tabs) : undefined);
+    return hasStarted;
   }
 
   private noteChange(): void {

@@ -9,3 +9,18 @@ export class Turns {
     return result;
   }
 }
+
+/** Does each piece of work once its wait has ended and all earlier ones are done, and so at once if nothing waits. */
+export class InOrder {
+  private last: Promise<unknown> = Promise.resolve();
+  private waiting = 0;
+
+  run(wait: Promise<unknown> | false, work: () => void): void {
+    if (!wait && this.waiting === 0) return work();
+    this.waiting++;
+    this.last = Promise.all([this.last, wait]).then(() => {
+      this.waiting--;
+      work();
+    });
+  }
+}

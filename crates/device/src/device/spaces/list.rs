@@ -56,7 +56,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let rows = &self.core.context.rows;
         let mut refused = self.refused_titles(group);
         let listed = BTreeMap::from_iter(Listed::of_group(rows, group));
-        let (touched, with_news) = (touched_boards(rows, group), boards_with_news(rows, group));
+        let (mut touched, with_news) = (touched_boards(rows, group), boards_with_news(rows, group));
+        touched.extend(self.boards_with_set_aside_work().filter(|id| id.group == group));
         for &id in
             BTreeSet::from_iter(listed.keys().chain(&touched)).into_iter().filter(|id| is_listable(id.key))
         {
@@ -115,6 +116,16 @@ impl<S: Store, D: Document> Device<S, D> {
         self.spaces.checks.forget_disproofs(group);
         self.ask_for_news(group);
         self.spaces.lists.ask_others(&mut self.core.context, group);
+    }
+
+    /// Whether the group has had further boards that are gone for good.
+    pub fn has_purged_boards(&self, group: GroupId) -> bool {
+        self.core.context.purged.has_any_in(group)
+    }
+
+    /// Whether the device stores anything of the group's boards.
+    pub fn holds_boards(&self, group: GroupId) -> bool {
+        !touched_boards(&self.core.context.rows, group).is_empty()
     }
 
     /// Whether the device has given or read titles of further boards. It does not follow the list for that.
