@@ -2,17 +2,20 @@
 /* global FILES, self, caches, fetch, setTimeout */
 
 const CACHE = 'tessellate-app';
-/** These change under the same name, so the server's copy wins if it comes in time. */
-const CHANGING = ['/', '/federation.toml'];
+/** The page itself keeps this, since only it can tell whether an answer is that file. */
+const FEDERATION = '/federation.toml';
+/** The last page that came from the server. It makes itself the kept one once its scripts are kept too. */
+const SERVED_PAGE = '/?served';
 const PATIENCE_MS = 1000;
 
 self.addEventListener('install', (event) => {
   const refill = async () => {
     const cache = await caches.open(CACHE);
-    const wanted = [...CHANGING, ...FILES];
+    const wanted = ['/', ...FILES];
     await cache.addAll(wanted);
     for (const request of await cache.keys()) {
-      if (!wanted.some((path) => request.url === self.origin + path)) await cache.delete(request);
+      if (![...wanted, FEDERATION].some((path) => request.url === self.origin + path))
+        await cache.delete(request);
     }
     await self.skipWaiting();
   };
@@ -26,13 +29,17 @@ self.addEventListener('fetch', (event) => {
   if (request.method !== 'GET' || !request.url.startsWith(`${self.origin}/`)) return;
   // An invite is in the fragment, which must not be stored.
   const path = request.mode === 'navigate' ? '/' : request.url.slice(self.origin.length);
+  if (path === FEDERATION) return;
   const answer = async () => {
     const cache = await caches.open(CACHE);
     const kept = await cache.match(path, { ignoreVary: true });
-    if (kept && !CHANGING.includes(path)) return kept;
+    // The page changes under the same name, so the server's copy wins if it comes in time.
+    if (kept && path !== '/') return kept;
     const fetched = fetch(request).then(async (response) => {
-      // The kept page stays that of the kept scripts. Either way this waits for the whole body.
-      if (response.ok) await (path === '/' ? response.clone().blob() : cache.put(path, response.clone()));
+      if (!response.ok) return response;
+      await response.clone().blob();
+      // With storage full, the answer is good all the same.
+      await cache.put(path === '/' ? SERVED_PAGE : path, response.clone()).catch(() => undefined);
       return response;
     });
     if (!kept) return fetched;

@@ -8,7 +8,6 @@ import {
   arrive,
   drag,
   middleOf,
-  newBoard,
   openText,
   pasteNoise,
   press,
@@ -17,33 +16,12 @@ import {
   write,
 } from './support/canvas.js';
 import type { Person } from './support/person.js';
+import { hasRestored, restore, withVersionOf } from './support/restoring.js';
 import { goHome } from './support/screens.js';
 import { World, becomes, eventually } from './support/world.js';
 
 const world = await World.start();
 after(() => world.stop());
-
-async function withVersionOf(fill: (ada: Person, bo: Person) => Promise<unknown>) {
-  await world.closeProfiles();
-  const [ada, bo] = [await arrive(world, 'Ada'), await arrive(world, 'Bo')];
-  const link = await newBoard(ada, bo);
-  await fill(ada, bo);
-  await ada.sees('Saved');
-  await ada.click('History');
-  await ada.page.getByLabel('Name of a new version').fill('Draft');
-  await ada.click('Save');
-  await ada.sees('Draft');
-  await ada.click('Close');
-  return { ada, bo, link };
-}
-
-async function restore(person: Person): Promise<void> {
-  await person.click('History');
-  await person.page.getByText('Draft').click();
-  await person.click('Restore');
-}
-
-const hasRestored = ({ page }: Person) => page.locator('dialog').waitFor({ state: 'detached' });
 
 /** On a slow line. The first thing that a restore saves is its bid for a turn, and the second is the version. */
 async function isKeepingBoard(person: Person): Promise<void> {
@@ -55,7 +33,7 @@ const loadsImage = (person: Person) =>
   eventually(async () => assert.equal(Object.keys((await person.scene()).files).length, 1));
 
 test('a restore keeps what others write while the board is being kept as a version', async () => {
-  const { ada, bo } = await withVersionOf((ada) => ada.type('1'));
+  const { ada, bo } = await withVersionOf(world, (ada) => ada.type('1'));
   await ada.type('2');
   await bo.seesNotes('12');
   bo.line.hang();
@@ -74,7 +52,7 @@ test('a restore keeps what others write while the board is being kept as a versi
 
 test('a guest reads no words that were deleted, whatever was done to their text offline during a restore', async () => {
   for (const offline of ['deletion', 'move']) {
-    const { ada, bo, link } = await withVersionOf((ada) => ada.type('1'));
+    const { ada, bo, link } = await withVersionOf(world, (ada) => ada.type('1'));
     const cy = await arrive(world, 'Cy', link);
     await write(ada, [500, 300], 'Pay SECRET');
     const [text] = (await agree([ada, bo, cy])).shapes;
@@ -106,7 +84,7 @@ test('a guest reads no words that were deleted, whatever was done to their text 
 });
 
 test('a stroke that is being drawn during a restore stays whole, and is one step of Undo', async () => {
-  const { ada, bo } = await withVersionOf((ada) => ada.type('1'));
+  const { ada, bo } = await withVersionOf(world, (ada) => ada.type('1'));
   const { mouse } = bo.page;
   await bo.pickTool('freedraw');
   await mouse.move(400, 200);
@@ -130,7 +108,7 @@ test('a stroke that is being drawn during a restore stays whole, and is one step
 
 test('an image that is moved offline during a restore is whole in a version, which no later guest sees', async () => {
   for (const closes of [false, true]) {
-    const { ada, bo, link } = await withVersionOf((ada) => ada.type('1'));
+    const { ada, bo, link } = await withVersionOf(world, (ada) => ada.type('1'));
     await pasteNoise(ada, [750, 400], 100);
     await loadsImage(bo);
     const [image] = (await agree([ada, bo])).shapes;
@@ -163,7 +141,7 @@ test('an image that is moved offline during a restore is whole in a version, whi
 });
 
 test('a restore brings back a shape whose deleter reopens the board meanwhile', async () => {
-  const { ada, bo } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
+  const { ada, bo } = await withVersionOf(world, (ada) => ada.draw('ellipse', [400, 200], [550, 300]));
   await bo.seesShapes(['ellipse']);
   await bo.page.mouse.click(900, 700);
   await press(bo, 'Control+a', 'Delete');
@@ -180,7 +158,7 @@ test('a restore brings back a shape whose deleter reopens the board meanwhile', 
 });
 
 test('a restored image outlasts the late clean-up of its deleter', async () => {
-  const { ada, bo, link } = await withVersionOf(async (ada) => {
+  const { ada, bo, link } = await withVersionOf(world, async (ada) => {
     await pasteNoise(ada, [750, 400], 100);
     await ada.seesShapes(['image']);
     await loadsImage(ada);
@@ -204,7 +182,7 @@ test('a restored image outlasts the late clean-up of its deleter', async () => {
 });
 
 test('a restore keeps the name of a member who joined later', async () => {
-  const { ada, link } = await withVersionOf((ada) => ada.type('1'));
+  const { ada, link } = await withVersionOf(world, (ada) => ada.type('1'));
   const cy = await arrive(world, 'Cy', link);
   await cy.seesNotes('1');
   await cy.type('2');
@@ -221,7 +199,7 @@ test('a restore keeps the name of a member who joined later', async () => {
 });
 
 test('a preview gets an image that comes late', async () => {
-  const { ada, bo } = await withVersionOf(async (ada, bo) => {
+  const { ada, bo } = await withVersionOf(world, async (ada, bo) => {
     await goHome(bo);
     await pasteNoise(ada, [750, 400], 400);
     await ada.seesShapes(['image']);
@@ -239,7 +217,7 @@ test('a preview gets an image that comes late', async () => {
 });
 
 test('Undo takes back one’s own restore, with an image that no guest could read meanwhile', async () => {
-  const { ada, bo, link } = await withVersionOf((ada) => ada.draw('ellipse', [400, 200], [550, 300]));
+  const { ada, bo, link } = await withVersionOf(world, (ada) => ada.draw('ellipse', [400, 200], [550, 300]));
   await pasteNoise(ada, [750, 400], 100);
   await loadsImage(bo);
   const witness = await program(world, link);

@@ -1,68 +1,31 @@
 // Spaces in the app: the list, one invitation, the trash and the owner.
 
 import assert from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
 import { after, afterEach, test } from 'node:test';
 
-import { Person } from './support/person.js';
 import { arrive, button, confirm, goHome, newBrowser, row, signIn } from './support/screens.js';
+import {
+  card,
+  design,
+  downloadedNotes,
+  hasUnread,
+  invite,
+  lists,
+  open,
+  openTrash,
+  toList,
+  trash,
+  write,
+} from './support/space-pages.js';
 import { World, eventually } from './support/world.js';
 
 const world = await World.start();
 afterEach(() => world.closeProfiles());
 after(() => world.stop());
 
-const card = ({ page }: Person, title: string) => page.locator('article', { hasText: title });
-
-const lists = ({ page }: Person, titles: string[], selector = '.boards strong') =>
-  eventually(async () => assert.deepEqual(await page.locator(selector).allTextContents(), titles));
-
-const hasUnread = (person: Person, titles: string[]) => lists(person, titles, 'article:has(.unread) strong');
-
-async function open(person: Person, title: string): Promise<void> {
-  await card(person, title).getByRole('link').click();
-  await person.page.locator('canvas.interactive').waitFor();
-}
-
-async function toList({ page }: Person): Promise<void> {
-  await page.getByTitle('All the boards of this space').click();
-  await page.getByRole('heading', { name: 'Boards', exact: true }).waitFor();
-}
-
-async function write(person: Person, text: string): Promise<void> {
-  await person.type(text);
-  await person.sees('Saved');
-}
-
-/** Ada's space “Design”, with her at its list. Its board “Plan” has notes. */
-async function design(): Promise<Person> {
-  const ada = await arrive(world, 'Ada');
-  await ada.page.getByLabel('Title of a new board').fill('Design');
-  await ada.click('New space');
-  await lists(ada, ['Design', 'First board']);
-  await ada.createBoard('Plan');
-  await write(ada, 'Ship it');
-  await toList(ada);
-  return ada;
-}
-
-async function invite(ada: Person, name: string, role: 'Can view' | 'Can edit' | 'Admin'): Promise<Person> {
-  const person = await arrive(world, name, await ada.inviteLink(role));
-  await card(person, 'Plan').waitFor();
-  return person;
-}
-
-async function downloadedNotes(person: Person): Promise<string> {
-  const [file] = await Promise.all([person.page.waitForEvent('download'), person.click('Download my copy')]);
-  return (JSON.parse(readFileSync(await file.path(), 'utf8')) as { notes: string }).notes;
-}
-
-const trash = (person: Person, title: string) => person.click(`Move “${title}” to the trash`);
-const openTrash = ({ page }: Person) => page.getByRole('button', { name: /^Trash/ }).click();
-
 test('one link opens every board, and the list marks what a colleague has written, also after a reload', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Can edit');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Can edit');
   await lists(bo, ['Design', 'First board', 'Plan']);
   await hasUnread(bo, ['Plan']);
   await open(bo, 'Plan');
@@ -94,9 +57,9 @@ test('one link opens every board, and the list marks what a colleague has writte
 });
 
 test('a viewer opens the boards and the trash, and is offered no change', async () => {
-  const ada = await design();
+  const ada = await design(world);
   await trash(ada, 'First board');
-  const vi = await invite(ada, 'Vi', 'Can view');
+  const vi = await invite(world, ada, 'Vi', 'Can view');
   await vi.sees('View only');
   await lists(vi, ['Design', 'Plan']);
   assert.equal(await vi.page.locator('main button, main input').count(), 0);
@@ -111,8 +74,8 @@ test('a viewer opens the boards and the trash, and is offered no change', async 
 });
 
 test('by keyboard a board goes to the trash and comes back whole, and only a confirmed purge ends it', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Can edit');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Can edit');
   const { keyboard } = bo.page;
   await card(bo, 'Plan').getByRole('link').focus();
   await keyboard.press('Tab');
@@ -145,8 +108,8 @@ test('by keyboard a board goes to the trash and comes back whole, and only a con
 });
 
 test('an edit that crosses a purge can be downloaded, also after a reload', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Can edit');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Can edit');
   await open(bo, 'Plan');
   await bo.seesNotes('Ship it');
   await bo.sees('Saved');
@@ -171,8 +134,8 @@ test('an edit that crosses a purge can be downloaded, also after a reload', asyn
 });
 
 test('the purge of an admin who was demoted meanwhile is refused, says so, and leaves the board', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Admin');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Admin');
   await trash(ada, 'Plan');
   await openTrash(bo);
   await row(bo.page, 'Plan').waitFor();
@@ -198,8 +161,8 @@ test('the purge of an admin who was demoted meanwhile is refused, says so, and l
 });
 
 test('members see the owner, whom no admin can remove, and who brings a deleted space back', async () => {
-  const ada = await design();
-  const company = await invite(ada, 'Company', 'Can view');
+  const ada = await design(world);
+  const company = await invite(world, ada, 'Company', 'Can view');
   await trash(ada, 'First board');
   await ada.click('Share');
   await ada.page.getByText('Choose an owner').click();
@@ -237,8 +200,8 @@ test('members see the owner, whom no admin can remove, and who brings a deleted 
 });
 
 test('a space says why its last admin cannot go, that its owner leaves none, and that a browser was revoked', async () => {
-  const ada = await design();
-  const company = await invite(ada, 'Company', 'Can view');
+  const ada = await design(world);
+  const company = await invite(world, ada, 'Company', 'Can view');
   await ada.click('Share');
   await ada.page.getByText('Choose an owner').click();
   const option = ada.page.getByRole('option', { name: /^Company/ });
@@ -265,8 +228,8 @@ test('a space says why its last admin cannot go, that its owner leaves none, and
 });
 
 test('a board that is shared alone lets in a guest and no further, and a colleague’s offline edit follows it', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Can edit');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Can edit');
   await open(bo, 'Plan');
   await bo.seesNotes('Ship it');
   await bo.sees('Saved');
@@ -341,8 +304,8 @@ test('a single board becomes a space, and its earlier link still leads to it', a
 });
 
 test('a removed member keeps its copies of the boards until it clears the space', async () => {
-  const ada = await design();
-  const bo = await invite(ada, 'Bo', 'Can edit');
+  const ada = await design(world);
+  const bo = await invite(world, ada, 'Bo', 'Can edit');
   await open(bo, 'Plan');
   await bo.seesNotes('Ship it');
   await ada.click('Share');

@@ -1,22 +1,17 @@
 // A device code and a link that were made eight days ago. Devices go by the relays' date, so the relays' was set back.
 
-import { join } from 'node:path';
 import { after, test } from 'node:test';
 
 import { Tessellate } from 'tessellate-sync';
 
-import { Cluster, WEB, tessellate } from '../scripts/cluster.js';
+import { Cluster } from '../scripts/cluster.js';
+import { startLongAgo } from './support/long-ago.js';
 import { arrive, newBrowser, signIn } from './support/screens.js';
-import { World, run } from './support/world.js';
+import { World } from './support/world.js';
 
 let [code, invite] = ['', ''];
 const world = await World.startWith(async (relays) => {
-  const library = `${relays}-long-ago.so`;
-  await run('cc', ['-shared', '-fPIC', '-o', library, join(WEB, 'tests/support/long-ago.c')]);
-  // Any build must have the true date.
-  tessellate();
-  process.env.LD_PRELOAD = library;
-  const earlier = await Cluster.start(relays).finally(() => delete process.env.LD_PRELOAD);
+  const earlier = await startLongAgo(relays, 8 * 24 * 3600);
   const client = await Tessellate.open({ federation: earlier.federation, name: `${relays}-device` });
   invite = await client.board(await client.createBoard()).createInvite('editor');
   code = await client.linkDevice();

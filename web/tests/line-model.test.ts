@@ -91,7 +91,7 @@ test('a point stays where it was placed, unless someone who has seen it there mo
         prng.oneOf(random, members).hear(prng.oneOf(random, members));
       } else if (action === 'undo' || action === 'redo') {
         if (action === 'undo') mover.store.history.undo();
-        else mover.store.redo();
+        else mover.store.history.redo();
       } else if (action === 'move' || action === 'turn') {
         const [x, y] = anywhere();
         mover.edit((line) => ({ ...line, ...(action === 'move' ? { x, y } : { angle: x / 160 }) }));
@@ -188,7 +188,7 @@ test('Redo brings back a point that was placed beside a move, whichever of the t
     placer.hear(mover);
     placer.store.history.undo();
     assert.deepEqual(placer.points[1], [100, 50]);
-    placer.store.redo();
+    placer.store.history.redo();
     assert.deepEqual(placer.points[1], [300, 300]);
   }
 });

@@ -31,9 +31,10 @@ test('a board says that it is loading until it is up to date', async () => {
   await goHome(bo);
   await bo.page.reload();
   await bo.sees('5 of 5 relays');
+  // A device may read a closed board, as to confirm a snapshot, so the line hangs before the edit is made.
+  bo.line.hang();
   await ada.draw('ellipse', [550, 200], [650, 280]);
   await ada.sees('Saved');
-  bo.line.hang();
   await bo.page.getByText('Plan').click();
   await bo.seesShapes(['rectangle']);
   assert.ok(!(await indicated()).includes('Saved'));

@@ -93,7 +93,11 @@ export function Changes({ client, about, nameOf }: Props) {
       {refused.map((change) => (
         <section key={change.id} className="changes refused row" role="alert">
           <span className="grow">
-            <strong>Not done: {line(change)}.</strong> {explain(change.refusal, nounOf(groupOf(change)))}
+            <strong>Not done: {line(change)}.</strong>{' '}
+            {explain(
+              Object.assign(new Error(change.refusal), { code: change.code }),
+              nounOf(groupOf(change)),
+            )}
           </span>
           <button onClick={() => void client.dismissChange(change.id)}>Dismiss</button>
         </section>

@@ -18,8 +18,10 @@ export function useRefusedWork(client: Tessellate): BoardId[] {
 export function useOnlyCopies(client: Tessellate): BoardInfo[] {
   const refused = useRefusedWork(client);
   return useBoards(client).filter(
-    ({ id, access }) =>
-      access === 'creating' || access === 'deleted' || refused.some((board) => board.startsWith(id)),
+    ({ id, access, hasCopy, keptUntil }) =>
+      access === 'creating' ||
+      (hasCopy && keptUntil === undefined) ||
+      refused.some((board) => board.startsWith(id)),
   );
 }
 

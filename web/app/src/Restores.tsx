@@ -9,7 +9,10 @@ import { explain, titleOf } from './words';
 const DONE_SHOWS_MS = 5000;
 
 interface Restore {
-  state: 'running' | 'done' | 'failed';
+  /** It is `replaced` once someone else has restored a version. */
+  state: 'running' | 'done' | 'failed' | 'replaced';
+  /** The board was kept as a version before that. */
+  isKept?: boolean;
   reason?: string;
 }
 
@@ -33,6 +36,12 @@ export function dismissRestore(board: BoardId): void {
   if (restores.get(board)?.state !== 'running') note(board, undefined);
 }
 
+/** One of the user's own that is running will come after it. */
+export function noteOthersRestore(board: BoardId, isKept: boolean): void {
+  const { state } = restores.get(board) ?? {};
+  if (state !== 'running' && state !== 'failed') note(board, { state: 'replaced', isKept });
+}
+
 /** Shows the restore until it ends, and then how. Returns whether it was done. */
 export async function followRestore(board: BoardId, restoring: Promise<void>): Promise<boolean> {
   const warn = (event: Event) => event.preventDefault();
@@ -51,9 +60,19 @@ export async function followRestore(board: BoardId, restoring: Promise<void>): P
 
 /** Each line names its board, unless that is the `open` one. */
 export function Restores({ client, open }: { client: Tessellate; open?: BoardId }) {
-  return [...useRestores()].map(([board, { state, reason }]) => {
+  return [...useRestores()].map(([board, { state, reason, isKept }]) => {
     const info = findBoard(client, board);
     const of = board === open || !info ? '' : ` of “${titleOf(info)}”`;
+    if (state === 'replaced')
+      return (
+        <section key={board} className="changes row" aria-live="polite">
+          <span className="grow">
+            Someone else has restored a version{of}.
+            {isKept && ' What was there before is in History, as “Before restoring”.'}
+          </span>
+          <button onClick={() => dismissRestore(board)}>Dismiss</button>
+        </section>
+      );
     return state === 'failed' ? (
       <section key={board} className="changes refused row" role="alert">
         <span className="grow">

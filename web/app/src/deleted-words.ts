@@ -34,7 +34,7 @@ function ownIn(doc: Y.Doc): Own {
 export function noteDeletedWords(
   history: Y.UndoManager,
   takenBack: Map<object, Run[]>,
-  restores: WeakSet<object>,
+  restores: WeakMap<object, object>,
 ): void {
   ownIn(history.doc).takenBack.push(takenBack);
   const { steps, clients } = ownIn(history.doc);

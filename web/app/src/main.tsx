@@ -6,6 +6,7 @@ import { createRoot } from 'react-dom/client';
 import { App, Failure } from './App';
 import { ignoreDoubleClicks } from './parts';
 import { resumeSession } from './session';
+import { loadFederation } from './site-files';
 
 declare global {
   interface Window {
@@ -19,9 +20,7 @@ ignoreDoubleClicks();
 
 const root = createRoot(document.getElementById('root') as HTMLElement);
 try {
-  const response = await fetch('/federation.toml');
-  if (!response.ok) throw new Error(`the federation file could not be loaded (${response.status})`);
-  const federation = await response.text();
+  const federation = await loadFederation();
   const resumed = await resumeSession(federation);
   root.render(
     <StrictMode>

@@ -3,6 +3,7 @@
 import { type Options, type SignIn, Tessellate, TessellateError } from 'tessellate-sync';
 
 import { forgetJoins } from './kept-joins';
+import { admissionKeyOf, keepThisPage } from './site-files';
 
 const SIGNED_OUT = ' (signed out)';
 const FAREWELL_MS = 5000;
@@ -32,17 +33,18 @@ export function startSession(
   return open(
     federation,
     name,
-    secret ? { [secret.includes('recovery') ? 'recoveryKey' : 'linkCode']: secret } : {},
+    secret ? { [/recovery/i.test(secret) ? 'recoveryKey' : 'linkCode']: secret } : {},
   );
 }
 
 async function open(federation: string, name: string, how: Partial<Options>): Promise<Session> {
   const options = { federation, name: storeName(federation), ...how };
   const client = await Tessellate.open(options);
-  localStorage.setItem(storeName(federation), name);
-  client.on('stopped', () => localStorage.removeItem(storeName(federation)));
+  localStorage.setItem(options.name, name);
+  client.on('stopped', () => localStorage.removeItem(options.name));
   client.on('stopped', () => forgetJoins(client));
   nameDevice(client).catch(console.warn);
+  await keepThisPage().catch(console.warn);
   return { client, name };
 }
 
@@ -84,5 +86,10 @@ async function nameDevice(client: Tessellate): Promise<void> {
 
 /** A device belongs to one federation, and each new local cluster is another. */
 function storeName(federation: string): string {
-  return `tessellate-${/admission_key = "(\w{16})/.exec(federation)?.[1] ?? 'app'}`;
+  const name = `tessellate-${admissionKeyOf(federation).slice(0, 16).toLowerCase()}`;
+  // Release 0.8 kept the key's capitals, and named the device `tessellate-app` if it did not find the key.
+  const known = Object.keys(localStorage);
+  return (
+    known.find((one) => one.toLowerCase() === name) ?? known.find((one) => one === 'tessellate-app') ?? name
+  );
 }

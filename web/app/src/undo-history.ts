@@ -6,7 +6,8 @@ import { noteDeletedWords } from './deleted-words';
 import { type Run, deleteItems, isGone, itemsIn, runOf, runsIn, setOf, without } from './letter-runs';
 import { copiesOf, countCopies, noteRestored, restoredBeside, undoneFrom } from './restored';
 
-type Step = Y.UndoManager['undoStack'][number];
+export type Step = Y.UndoManager['undoStack'][number];
+export type Direction = 'undo' | 'redo';
 
 /** The origin of this user's restores, each of which is a step of its own. */
 export const RESTORING = Symbol('restoring');
@@ -15,9 +16,13 @@ export class UndoHistory extends Y.UndoManager {
   /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
   private readonly takenBack = new Map<Step, Run[]>();
   private readonly afterRestore = new WeakMap<Step, Map<number, number>>();
-  /** The steps that are a restore, or would reverse one of these. */
-  private readonly restores = new WeakSet<Step>();
+  /** The steps that are a restore, or would reverse one of these, each with an object that stands for the restore. */
+  private readonly restores = new WeakMap<Step, object>();
   private copiesSeen = 0;
+  /** The history of the document's other part. A restore is one step of both. */
+  private partner: UndoHistory | undefined;
+  /** Called just before a step is taken, which it may narrow. */
+  beforeStep?: (direction: Direction, step: Step) => void;
 
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
     super(...parameters);
@@ -26,8 +31,9 @@ export class UndoHistory extends Y.UndoManager {
     this.on('stack-item-added', ({ stackItem, origin }) => {
       if (origin === RESTORING)
         this.afterRestore.set(stackItem, Y.decodeStateVector(Y.encodeStateVector(this.doc)));
-      if (origin === RESTORING || (this.currStackItem && this.restores.has(this.currStackItem)))
-        this.restores.add(stackItem);
+      const restore =
+        origin === RESTORING ? stackItem : this.currStackItem && this.restores.get(this.currStackItem);
+      if (restore) this.restores.set(stackItem, restore);
     });
     noteDeletedWords(this, this.takenBack, this.restores);
     for (const event of ['beforeTransaction', 'afterTransaction'] as const)
@@ -40,11 +46,37 @@ export class UndoHistory extends Y.UndoManager {
   }
 
   override undo() {
-    return this.takeOneStep(this.undoStack, () => super.undo());
+    return this.take('undo');
   }
 
   override redo() {
-    return this.takeOneStep(this.redoStack, () => super.redo());
+    return this.take('redo');
+  }
+
+  /** Returns a way to part them again. */
+  shareRestoresWith(partner: UndoHistory): () => void {
+    const both = [this, partner];
+    const noteRestore = (transaction: Y.Transaction) => {
+      if (transaction.origin !== RESTORING) return;
+      const restore = {};
+      for (const history of both) history.joinRestore(restore);
+    };
+    [this.partner, partner.partner] = [partner, this];
+    this.doc.on('afterTransaction', noteRestore);
+    return () => {
+      this.partner = partner.partner = undefined;
+      this.doc.off('afterTransaction', noteRestore);
+    };
+  }
+
+  /** Whether the next step is a restore, with nothing of the user's after it in either history. */
+  isRestoreNext(direction: Direction): boolean {
+    const restore = this.nextRestore(direction);
+    return !!restore && restore === this.partner?.nextRestore(direction);
+  }
+
+  isRestore(step: Step): boolean {
+    return this.restores.has(step);
   }
 
   /** Takes back again what this user has undone and someone else's Undo has copied since. */
@@ -62,6 +94,51 @@ export class UndoHistory extends Y.UndoManager {
         reverse.deletions = setOf([...runsIn(reverse.deletions), ...shown.map(runOf)]);
       }
     });
+  }
+
+  private take(direction: Direction): Step | null {
+    const [restore, { partner }] = [this.nextRestore(direction), this];
+    if (!restore || !partner) return this.takeOneStep(direction);
+    const steps = partner[`${direction}Stack`];
+    const at = steps.findIndex((step) => partner.restores.get(step) === restore);
+    if (at >= 0) {
+      steps.push(...steps.splice(at, 1));
+      partner.takeOneStep(direction);
+    } else if (direction === 'redo') {
+      // A new step there has ended the Redo of that part.
+      this.clear(false, true);
+    }
+    return this.takeOneStep(direction);
+  }
+
+  /** A step that took back all that it made, as an escaped arrow does, is none to the user. */
+  private nextIn(steps: Step[]): number {
+    return steps.findLastIndex(
+      (step) =>
+        !Y.equalDeleteSets(step.insertions, step.deletions) || (!!this.partner && this.restores.has(step)),
+    );
+  }
+
+  private nextRestore(direction: Direction): object | undefined {
+    const steps = this[`${direction}Stack`];
+    const step = steps[this.nextIn(steps)];
+    return step && this.restores.get(step);
+  }
+
+  /** For the end of a restore's transaction. Yjs has made a step only if that has changed this part. */
+  private joinRestore(restore: object): void {
+    const step = this.undoStack.at(-1);
+    if (step && this.restores.get(step) === step) return void this.restores.set(step, restore);
+    this.clear(false, true);
+    this.addBlankStep(this.undoStack, restore);
+    this.reportStacks();
+  }
+
+  private addBlankStep(steps: Step[], restore: object): void {
+    // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs does not export that class.
+    const step: Step = { insertions: Y.createDeleteSet(), deletions: Y.createDeleteSet(), meta: new Map() };
+    this.restores.set(step, restore);
+    steps.push(step);
   }
 
   /** Yjs knows only of the copies that this page's own Undo has made. */
@@ -87,17 +164,23 @@ export class UndoHistory extends Y.UndoManager {
   }
 
   /** Yjs would go on past a step that others have overridden, and take back one that the user did not mean. */
-  private takeOneStep(steps: Step[], take: () => Step | null): Step | null {
-    // One that took back all that it made, as an escaped arrow does, is no step to the user.
-    const last = steps.findLastIndex((step) => !Y.equalDeleteSets(step.insertions, step.deletions));
+  private takeOneStep(direction: Direction): Step | null {
+    const steps = this[`${direction}Stack`];
+    const last = this.nextIn(steps);
     const older = steps.splice(0, Math.max(last, 0));
     steps.splice(1);
     const [step] = steps;
     const made = step ? runsIn(step.insertions) : [];
+    if (step) this.beforeStep?.(direction, step);
     if (step) step.insertions = setOf(this.toTakeBack(step));
-    const taken = take();
+    const taken = direction === 'undo' ? super.undo() : super.redo();
     if (step) this.takenBack.delete(step);
-    const reverse = (steps === this.undoStack ? this.redoStack : this.undoStack).at(-1);
+    const [reverses, restore] = [
+      steps === this.undoStack ? this.redoStack : this.undoStack,
+      step && this.restores.get(step),
+    ];
+    if (restore && this.partner && !taken) this.addBlankStep(reverses, restore);
+    const reverse = reverses.at(-1);
     // A restore's letters are older than it, so whoever brings them back later may do so.
     if (taken && reverse && !this.restores.has(reverse)) {
       const returned = this.withCopies(runsIn(reverse.insertions));
@@ -108,8 +191,12 @@ export class UndoHistory extends Y.UndoManager {
     steps.unshift(...older);
     this.stopCapturing();
     // Yjs reported nothing, or stacks without the older steps.
-    this.emit('stack-cleared', [{ undoStackCleared: !this.canUndo(), redoStackCleared: !this.canRedo() }]);
+    this.reportStacks();
     return taken;
+  }
+
+  private reportStacks(): void {
+    this.emit('stack-cleared', [{ undoStackCleared: !this.canUndo(), redoStackCleared: !this.canRedo() }]);
   }
 }
 

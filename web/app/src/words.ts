@@ -1,6 +1,6 @@
 // What the user reads, where the package speaks of groups, devices and tokens.
 
-import type { Access, Role } from 'tessellate-sync';
+import type { Access, ErrorCode, Role } from 'tessellate-sync';
 
 export const ROLES: Record<Role, string> = { viewer: 'Can view', editor: 'Can edit', admin: 'Admin' };
 
@@ -11,6 +11,8 @@ export const ONLY_HERE = 'Some of it is only on this device';
 /** Relays cannot tell a link that has ended from one that its maker has yet to send. */
 export const UNKNOWN_LINK = /invite link is unknown/;
 export const HIGHER_LINK = /lower role than the link/;
+
+const UPDATED = 'Tessellate has been updated. Close its other tabs, and reload while you are online.';
 
 /** The first pattern that matches the package's message gives the wording. */
 const explanations = (noun: Noun): [RegExp, string][] => [
@@ -27,6 +29,12 @@ const explanations = (noun: Noun): [RegExp, string][] => [
     'It has versions from before you joined. An admin who sees them can move it, or open them to you.',
   ],
   [/moved to a group of its own/, 'The board has left the space.'],
+  [/brought back from the trash/, 'Someone brought a board back from the trash first, so it was not purged.'],
+  [/yet to arrive whole/, 'A board that has left the space is still being copied, so nothing was purged.'],
+  [
+    /since the invite link was made/,
+    'You have left or were removed since this link was made. Ask an admin for a new one.',
+  ],
   [/knows of no such board/, 'The space has no such board.'],
   [
     /does not allow it|may read/,
@@ -64,14 +72,11 @@ const explanations = (noun: Noun): [RegExp, string][] => [
     'It is incomplete or mistyped. Copy all of it again.',
   ],
   [/admission token/, 'The relays do not accept this copy of the app. Reload the page to get a newer one.'],
-  [
-    /protocol version|different release|newer release/,
-    'Tessellate has been updated. Close its other tabs and reload.',
-  ],
+  [/protocol version|different release|newer release|this release reads format/, UPDATED],
   [/rate limit|busy or catching up|shutting down/, 'The relays are busy. Your changes will follow shortly.'],
   [/relay's disk is full/, 'A relay is out of space. Your changes wait on this device for another.'],
   [/over the limit on|larger than the limit/, 'That is more than a board can hold.'],
-  [/QuotaExceeded|quota|store failed/i, 'This browser cannot store any more. Free some disk space.'],
+  [/QuotaExceeded|quota|wait for room/i, 'This browser cannot store any more. Free some disk space.'],
   [/a device here already/, 'This browser has a Tessellate user already. Choose “I am new here” to open it.'],
   [
     /on this device are not saved/,
@@ -99,10 +104,32 @@ const explanations = (noun: Noun): [RegExp, string][] => [
   ],
 ];
 
+/** For a refusal whose message no pattern knows. */
+const byCode = (noun: Noun): Partial<Record<ErrorCode, string>> => ({
+  'not-member': `You are not a member of this ${noun}.`,
+  'not-allowed': 'Your role does not allow that.',
+  'not-found': 'That is gone already.',
+  superseded: 'Someone changed that in the meantime, so nothing was done.',
+  'bad-invite': 'The link no longer works. Ask an admin for a new one.',
+  'invite-expired': 'The link has expired.',
+  'invite-used-up': 'The link has been used as often as it may be. Ask an admin for a new one.',
+  'turned-down': 'The members’ devices turned that down.',
+  deleted: `The ${noun} was deleted.`,
+  purged: 'The board was purged.',
+  'refused-work': 'Some of your changes were not saved. Download or discard them first.',
+  unsaved: 'Some of your work is not saved yet. Try again once it is.',
+  interrupted: 'That was interrupted, and has had no effect. Try again.',
+  unavailable: 'The relays cannot supply that now. Try again later.',
+  busy: 'The relays are busy. Try again in a moment.',
+  'needs-upgrade': UPDATED,
+  'store-failed': 'This browser’s storage has failed. Reload the page.',
+});
+
 export function explain(error: unknown, noun: Noun = 'board'): string {
   const message = error instanceof Error ? error.message : String(error);
   const known = explanations(noun).find(([pattern]) => pattern.test(message));
-  return known?.[1] ?? `Something went wrong (${message}).`;
+  const { code } = Object(error) as { code?: ErrorCode };
+  return known?.[1] ?? (code && byCode(noun)[code]) ?? `Something went wrong (${message}).`;
 }
 
 export function titleOf(board: { title: string } | undefined, noun: Noun = 'board'): string {

@@ -1,12 +1,14 @@
-// With LD_PRELOAD, this sets a program's date back by eight days.
+// With LD_PRELOAD, this sets a program's date back by the seconds in LONG_AGO_S.
 
 #define _GNU_SOURCE
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec -= 8 * 24 * 3600;
+    const char *ago = getenv("LONG_AGO_S");
+    if (result == 0 && clock == CLOCK_REALTIME && ago) time->tv_sec -= atol(ago);
     return result;
 }

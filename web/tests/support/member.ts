@@ -55,7 +55,7 @@ export class Member {
   }
 
   redo(): void {
-    this.store.redo();
+    this.store.history.redo();
     this.tidy();
   }
 

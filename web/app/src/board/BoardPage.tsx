@@ -21,6 +21,7 @@ import { bindLateChanges } from './late-changes';
 import { Notes } from './Notes';
 import { useOwnName, usePeople } from './people';
 import { type Place, usePlace } from './place';
+import { bindOthersRestores } from './restoring';
 import { Share } from './Share';
 
 interface PageProps {
@@ -107,8 +108,8 @@ function OpenBoard({ session, place, provider, onUnstored }: Props) {
     : { ...group, id, title: entry?.title ?? '', ...(isDeleted && { access: 'deleted', role: undefined }) };
   const writable = useLive(provider, 'writable', () => provider.writable);
   const freshness = useFreshness(client, provider, info);
-  const people = usePeople(client, provider, isSpace);
-  useOwnName(client, group, name, isSpace);
+  const people = usePeople(client, provider);
+  useOwnName(client, group, name);
   const [isSharing, setSharing] = useState(location.hash.endsWith(SHARING));
   useEffect(() => {
     if (location.hash === `#/board/${id}${SHARING}`) location.replace(`#/board/${id}`);
@@ -129,6 +130,7 @@ function OpenBoard({ session, place, provider, onUnstored }: Props) {
   }, [onUnstored, isUnstored, info.id]);
   useEffect(() => (writable ? bindDeletedWords(client, provider) : undefined), [client, provider, writable]);
   useEffect(() => (writable ? bindLateChanges(provider) : undefined), [provider, writable]);
+  useEffect(() => (writable ? bindOthersRestores(provider) : undefined), [provider, writable]);
   const { ask, error } = useAsking(client);
   const isOver = hasEnded(info);
   const title = titleOf(info);

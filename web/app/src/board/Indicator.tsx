@@ -4,6 +4,7 @@ import { useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate, TessellateProvider } from 'tessellate-sync';
 import type { Doc, Transaction } from 'yjs';
 
+import { ofType, useWaiting } from '../Changes';
 import { BLIP_MS, useConnection, useLasting, useLingering, useLive } from '../hooks';
 import { isShutOut, useStanding } from '../Standing';
 
@@ -59,6 +60,19 @@ function useIsOpening(doc: Doc, isOver: boolean): boolean {
   return isOpening;
 }
 
+/** While relays are out of reach. A title is no part of the document, and a further board's is known only as work of its space. */
+function useHasUnsentTitle(client: Tessellate, { id, title }: BoardInfo, isOutOfReach: boolean): boolean {
+  const { spaceId } = client.board(id);
+  const isAsked = ofType(useWaiting(client, id), 'rename').length > 0;
+  const [flushed, setFlushed] = useState<string>();
+  const isInDoubt = isOutOfReach && id !== spaceId && flushed !== title;
+  useEffect(() => {
+    const end = () => setFlushed(title);
+    if (isInDoubt) client.space(spaceId).flush().then(end, end);
+  }, [client, spaceId, title, isInDoubt]);
+  return useLasting(isInDoubt, BLIP_MS) || (isOutOfReach && isAsked);
+}
+
 interface Props {
   client: Tessellate;
   provider: TessellateProvider;
@@ -83,6 +97,7 @@ export function Indicator({ client, provider, info, freshness, isStoring, lacksI
   const isLoading =
     useIsOpening(provider.doc, isStoring || saveState !== 'saving') || freshness === 'loading';
   const isOutOfReach = connection === 'offline' || connection === 'cut-off';
+  const hasUnsentTitle = useHasUnsentTitle(client, info, isOutOfReach);
   const isOnItsWay = saveState === 'saving' || (saveState === 'local' && !isOutOfReach);
   const isSaving = useLingering(isOnItsWay && mayEdit && !isLoading, SAVING_LINGERS_MS);
   const state = (): keyof typeof STATES => {
@@ -90,7 +105,7 @@ export function Indicator({ client, provider, info, freshness, isStoring, lacksI
     if (isLoading) return 'loading';
     if (!mayEdit) return 'viewing';
     if (isSaving) return 'saving';
-    if (saveState === 'local') return 'local';
+    if (saveState === 'local' || hasUnsentTitle) return 'local';
     if (freshness !== 'current') return 'stale';
     return lacksImages ? 'images' : 'saved';
   };

@@ -5,15 +5,14 @@ import { EditorView, keymap, placeholder } from '@codemirror/view';
 import { useCallback, useEffect, useRef, useSyncExternalStore } from 'react';
 import type { TessellateProvider } from 'tessellate-sync';
 import { yCollab, yUndoManagerKeymap } from 'y-codemirror.next';
-import * as Y from 'yjs';
+import type * as Y from 'yjs';
 
 import { carets } from '../notes/carets';
 import { refuseFiles } from '../notes/files';
 import { markdown } from '../notes/markdown';
 import { oldNotesIn } from '../notes/old-notes';
-import { openNotes } from '../notes/text';
+import { historyOf, openNotes } from '../notes/text';
 import { useToast } from '../parts';
-import { UndoHistory } from '../undo-history';
 
 export function Notes({ provider, writable }: { provider: TessellateProvider; writable: boolean }) {
   const panel = useRef<HTMLDivElement>(null);
@@ -26,6 +25,10 @@ export function Notes({ provider, writable }: { provider: TessellateProvider; wr
       parent: panel.current ?? undefined,
       doc: text.toJSON(),
       extensions: [
+        // A browser gives its own Undo to the last field that was typed in, wherever the focus is.
+        EditorView.domEventHandlers({
+          beforeinput: ({ inputType }, { hasFocus }) => inputType.startsWith('history') && !hasFocus,
+        }),
         yCollab(text, null, { undoManager }),
         keymap.of(writable ? yUndoManagerKeymap : []),
         carets(text, provider.awareness),
@@ -48,18 +51,6 @@ export function Notes({ provider, writable }: { provider: TessellateProvider; wr
       {toast}
     </>
   );
-}
-
-/** Each lasts as long as its document, so that hiding the notes does not end it. */
-const histories = new WeakMap<Y.Text, Y.UndoManager>();
-
-function historyOf(text: Y.Text): Y.UndoManager {
-  let history = histories.get(text);
-  if (!history) {
-    // The binding adds its own edits to the origins, so Undo takes back nobody else's.
-    histories.set(text, (history = new UndoHistory(text, { trackedOrigins: new Set() })));
-  }
-  return history;
 }
 
 function useHasOldNotes(doc: Y.Doc): boolean {

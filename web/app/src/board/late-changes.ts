@@ -4,9 +4,10 @@
 import type { Board, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
-import { deleteItems, itemsIn } from '../letter-runs';
-import { RESTORING } from '../undo-history';
+import { keyOf } from '../letter-runs';
+import { RESTORING, UndoHistory } from '../undo-history';
 import { Deletions } from '../whiteboard/deletions';
+import { takeOutMoved } from '../whiteboard/moved-changes';
 import { type LateChange, lateChanges, takenOff } from '../whiteboard/taken-off';
 
 const NAME = 'Changed during a restore';
@@ -27,9 +28,12 @@ export async function keepLateChanges(board: Board, doc: Y.Doc, late = lateIn(do
       continue;
     }
     if (doc.isDestroyed) return;
-    doc.transact((transaction) => {
-      for (const { id } of changes) deleteItems(transaction, itemsIn(transaction, [id.client, id.clock, 1]));
-    });
+    // An Undo may have brought their shapes back meanwhile.
+    const still = new Set(lateIn(doc).map(({ id }) => keyOf(id)));
+    takeOutMoved(
+      doc,
+      changes.flatMap(({ id }) => (still.has(keyOf(id)) ? id : [])),
+    );
   }
 }
 
@@ -73,7 +77,11 @@ export function bindLateChanges(provider: TessellateProvider): () => void {
     hasRestored ||= origin === RESTORING;
     const types: Map<unknown, unknown> = changed;
     // Others may never stop editing.
-    if (types.has(takenOff(doc)) || (types.has(doc.getArray('changes')) && (local || timer === 0)))
+    if (
+      types.has(takenOff(doc)) ||
+      (origin instanceof UndoHistory && types.has(doc.getMap('shapes'))) ||
+      (types.has(doc.getArray('changes')) && (local || timer === 0))
+    )
       keepSoon();
   };
 

@@ -1,5 +1,5 @@
 // Names. Relays know users only by key, so names travel in presence and in the document.
-// A viewer cannot write there, and puts its name in the list of members. So does everyone in a space.
+// Everyone also puts its name in the list of members, which forgets those who have left.
 
 import { useCallback, useEffect, useMemo, useState } from 'react';
 import type { BoardInfo, Member, SpaceId, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
@@ -28,13 +28,8 @@ export function recordNames(doc: Doc, members: Member[]): void {
   });
 }
 
-export function useOwnName(
-  client: Tessellate,
-  { id, access, role }: BoardInfo,
-  name: string,
-  isSpace: boolean,
-): void {
-  const isWanted = access === 'member' && (role === 'viewer' || isSpace);
+export function useOwnName(client: Tessellate, { id, access }: BoardInfo, name: string): void {
+  const isWanted = access === 'member';
   useEffect(() => {
     if (!isWanted) return;
     const tell = async () => {
@@ -61,7 +56,7 @@ export function useMembers(client: Tessellate, group: SpaceId) {
   }, [answer]);
 }
 
-export function usePeople(client: Tessellate, provider: TessellateProvider, isSpace: boolean): People {
+export function usePeople(client: Tessellate, provider: TessellateProvider): People {
   const { names: ownNames } = useMembers(client, provider.board.spaceId);
   const [people, setPeople] = useState<People>({ nameOf: () => '', present: [] });
   // Restoring a version takes later members' names out of the document.
@@ -73,8 +68,8 @@ export function usePeople(client: Tessellate, provider: TessellateProvider, isSp
       const present = presentNames(provider);
       for (const [user, person] of recorded) met.set(user, nameIn(person));
       for (const [user, name] of present) met.set(user, name);
-      // Whoever can write records the names of those it meets. In a space, a mere visit would then mark the board unread.
-      if (!isSpace && provider.writable && provider.synced) {
+      // Whoever has written records the names of those it meets. A mere visit must not mark the board unread.
+      if (provider.doc.store.clients.has(provider.doc.clientID) && provider.writable && provider.synced) {
         for (const [user, name] of met) if (!recorded.has(user)) recorded.set(user, { name });
       }
       const summary = JSON.stringify([[...present], recorded.size]);
@@ -87,14 +82,16 @@ export function usePeople(client: Tessellate, provider: TessellateProvider, isSp
     };
     provider.awareness.on('change', update);
     provider.on('synced', update);
+    provider.on('save-state', update);
     recorded.observe(update);
     update();
     return () => {
       provider.awareness.off('change', update);
       provider.off('synced', update);
+      provider.off('save-state', update);
       recorded.unobserve(update);
     };
-  }, [provider, ownNames, met, isSpace]);
+  }, [provider, ownNames, met]);
   return people;
 }
 

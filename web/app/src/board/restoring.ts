@@ -1,12 +1,34 @@
 import type { TessellateProvider, VersionId } from 'tessellate-sync';
 import * as Y from 'yjs';
 
+import { noteOthersRestore } from '../Restores';
+import { RESTORING } from '../undo-history';
 import { type StoredImage, imagesIn } from '../whiteboard/images';
 import { filesOfShapes } from '../whiteboard/store';
 import { keepLateChanges } from './late-changes';
 import { applyRestore } from './restoring-edit';
 
 const OUTAGE_EVENTS = ['status', 'cut-off'] as const;
+
+const lastRestoreIn = (doc: Y.Doc) => doc.getMap('last-restore');
+
+/** For a writer, who is told when someone else's restore changes the board that it has seen. */
+export function bindOthersRestores(provider: TessellateProvider): () => void {
+  const { doc, board } = provider;
+  let wasSynced = provider.synced;
+  const noteSynced = () => void (wasSynced ||= provider.synced);
+  const tell = (_: unknown, { local }: Y.Transaction) => {
+    const keptAs = lastRestoreIn(doc).get('kept-as');
+    if (!local && keptAs !== undefined && (wasSynced || doc.store.clients.has(doc.clientID)))
+      noteOthersRestore(board.id, keptAs !== null);
+  };
+  provider.on('synced', noteSynced);
+  lastRestoreIn(doc).observe(tell);
+  return () => {
+    provider.off('synced', noteSynced);
+    lastRestoreIn(doc).unobserve(tell);
+  };
+}
 
 /** Keeps the board as it is, and then has it show the version. */
 export async function restore(provider: TessellateProvider, id: VersionId): Promise<void> {
@@ -44,7 +66,11 @@ export async function restore(provider: TessellateProvider, id: VersionId): Prom
     };
     await provider.restoreVersionWith(
       id,
-      (update) => applyRestore(provider.doc, version, update, keptAs),
+      (update) =>
+        provider.doc.transact(() => {
+          applyRestore(provider.doc, version, update, keptAs);
+          lastRestoreIn(provider.doc).set('kept-as', keptAs ?? null);
+        }, RESTORING),
       keep,
     );
     for (const image of await images) provider.doc.getMap('images').set(image.attachment, image);

@@ -2,9 +2,22 @@
 
 import * as Y from 'yjs';
 
+import { UndoHistory } from '../undo-history';
 import { convertOldNotes, oldNotesIn } from './old-notes';
 
 export const notesIn = (doc: Y.Doc): Y.Text => doc.getText('markdown');
+
+/** Each lasts as long as its document, so that hiding the notes does not end it. */
+const histories = new WeakMap<Y.Text, UndoHistory>();
+
+export function historyOf(text: Y.Text): UndoHistory {
+  let history = histories.get(text);
+  if (!history) {
+    // The binding adds its own edits to the origins, so Undo takes back nobody else's.
+    histories.set(text, (history = new UndoHistory(text, { trackedOrigins: new Set() })));
+  }
+  return history;
+}
 
 /** The notes, with those of version 0.3 converted as they arrive. Who may not write converts in a copy. */
 export function openNotes(shared: Y.Doc, writable: boolean): { text: Y.Text; close: () => void } {

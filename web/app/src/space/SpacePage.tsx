@@ -35,7 +35,7 @@ function OpenSpace({ session: { client, name }, info }: { session: Session; info
   const space = client.space(info.id);
   const { boards, trashed } = useList(client, info.id);
   const { nameOf } = useMembers(client, info.id);
-  useOwnName(client, info, name, true);
+  useOwnName(client, info, name);
   const refused = useRefusedWork(client).filter((board) => board.startsWith(info.id));
   const { ask, error } = useAsking(client);
   const [isSharing, setSharing] = useState(false);

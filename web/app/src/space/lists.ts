@@ -1,4 +1,4 @@
-// Any group can have further boards. The app calls one a space while it has some, and otherwise shows its only board.
+// Any group can have further boards. The app calls one a space once it has had some, and otherwise shows its only board.
 
 import type { BoardId, ListedBoard, Space, SpaceId, Tessellate } from 'tessellate-sync';
 
@@ -11,7 +11,8 @@ export interface List {
   isSpace: boolean;
 }
 
-export const isSpace = ({ boards, trashed }: Space): boolean => boards.length + trashed.length > 1;
+export const isSpace = ({ boards, trashed, info }: Space): boolean =>
+  boards.length + trashed.length > 1 || !!info?.hasPurgedBoards;
 
 export const spaceOf = (client: Tessellate, board: BoardId): SpaceId => client.board(board).spaceId;
 

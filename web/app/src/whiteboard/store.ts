@@ -6,9 +6,10 @@
 import * as Y from 'yjs';
 
 import { type Run, runOf, runsIn, setOf, without } from '../letter-runs';
-import { RESTORING, UndoHistory } from '../undo-history';
+import { RESTORING, type Step, UndoHistory } from '../undo-history';
 import { Deletions } from './deletions';
 import { madeShapes, parseKey } from './made-shapes';
+import { MovedChanges } from './moved-changes';
 import { isListed } from './taken-off';
 import { copyOldText, readText, textOf, writeText } from './texts';
 
@@ -52,6 +53,7 @@ export class ShapeStore {
   private readonly shapes: Y.Map<unknown>;
   private readonly changes: Y.Array<unknown>;
   private readonly deletions: Deletions;
+  private readonly movedChanges: MovedChanges;
   private readonly texts = new Set<Y.Text>();
   /** The changes that there were when a step was undone. */
   private readonly undoneAt = new WeakMap<object, unknown[]>();
@@ -87,6 +89,11 @@ export class ShapeStore {
       }
       if (type === 'redo') this.undoneAt.set(stackItem, this.changes.toArray());
     });
+    this.history.beforeStep = (direction, step) => {
+      if (direction === 'redo') this.spareLaterMoves(step);
+      else if (this.history.isRestore(step)) this.spareRedrawn(step);
+    };
+    this.movedChanges = new MovedChanges(doc, this.history);
     for (const type of [this.shapes, this.changes, this.deletions.entries]) type.observe(onChange);
     this.deletions.entries.observe(this.noteDeletion);
     doc.on('beforeObserverCalls', this.deletions.heedRestore);
@@ -187,12 +194,11 @@ export class ShapeStore {
   settle(): void {
     this.history.dropCopies();
     this.deletions.settle();
+    this.movedChanges.settle();
   }
 
   /** A placing that comes back would outrank the moves that others have made since it was undone, so it stays away. */
-  redo(): void {
-    const step = this.history.redoStack.at(-1);
-    if (!step) return;
+  private spareLaterMoves(step: Step): void {
     const undone = new Map<string, Run[]>();
     const known = new Set(this.undoneAt.get(step)?.map((change) => JSON.stringify(change)));
     let runs = runsIn(step.deletions);
@@ -209,7 +215,26 @@ export class ShapeStore {
       }
     }
     step.deletions = setOf(runs);
-    this.history.redo();
+  }
+
+  /** A stroke that a restore took off while it was being drawn has been written anew, and its beginning stays away. */
+  private spareRedrawn(step: Step): void {
+    const redrawn = new Set<string>();
+    for (const [key, item] of this.shapes._map) {
+      const shape = this.shapes.get(key);
+      if (!isObject(shape) || 'originalText' in shape || Y.isDeleted(step.insertions, item.id)) continue;
+      for (let old = item.left; old; old = old.left)
+        if (Y.isDeleted(step.deletions, old.id) && !isSame(old.content.getContent()[0], shape))
+          redrawn.add(key);
+    }
+    let runs = runsIn(step.deletions);
+    for (const key of redrawn)
+      for (let old = this.shapes._map.get(key)?.left; old; old = old.left) runs = without(runs, runOf(old));
+    for (let item = this.changes._start; item && redrawn.size > 0; item = item.right)
+      for (const [at, change] of (item.content.getContent() as unknown[]).entries())
+        if (isChange(change) && redrawn.has(change[0]))
+          runs = without(runs, [item.id.client, item.id.clock + at, 1]);
+    step.deletions = setOf(runs);
   }
 
   /** A text's words, ready to be typed in. */
@@ -224,6 +249,7 @@ export class ShapeStore {
     this.deletions.entries.unobserve(this.noteDeletion);
     this.doc.off('beforeObserverCalls', this.deletions.heedRestore);
     this.doc.off('afterAllTransactions', this.settleOwn);
+    this.movedChanges.destroy();
     this.history.destroy();
   }
 

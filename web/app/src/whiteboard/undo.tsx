@@ -7,12 +7,14 @@ import { equalityDeep } from 'lib0/function';
 import { useSyncExternalStore } from 'react';
 import type * as Y from 'yjs';
 
+import { historyOf, notesIn } from '../notes/text';
 import { isBeingStored } from './images';
 import { type ShapeBinding, inHand } from './shapes';
 import { EDITOR } from './typing';
 
 /** Whatever follows one of these is a new step, unless the user is in the middle of a text or a line. */
 const STEP_STARTS = ['pointerdown', 'keydown', 'paste', 'drop'];
+const HAS_OWN_UNDO = '.excalidraw, .cm-content, input, textarea';
 const STACK_EVENTS = ['stack-item-added', 'stack-item-popped', 'stack-cleared'] as const;
 
 export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: ShapeBinding): () => void {
@@ -38,9 +40,16 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
     history.undoStack = [...older, ...history.undoStack];
   };
   const isInText = ({ target }: Event) => target instanceof Element && target.matches(EDITOR);
+  /** A restore leaves the focus in neither the canvas nor the notes. */
+  const stepOutside = (event: Event, name: 'undo' | 'redo') => {
+    event.preventDefault();
+    if (history.isRestoreNext(name) && !api.getAppState().viewModeEnabled) step(name);
+  };
   const handleKey = (event: KeyboardEvent) => {
-    const name = isInText(event) && !event.isComposing && actionFor(event);
-    if (name) stepInText(event, name);
+    const name = !event.isComposing && actionFor(event);
+    if (name && isInText(event)) stepInText(event, name);
+    else if (name && !(event.target instanceof Element && event.target.closest(HAS_OWN_UNDO)))
+      stepOutside(event, name);
   };
   const handleInput = (event: InputEvent) => {
     if (!isInText(event)) return;
@@ -63,9 +72,9 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
 
   const step = (name: 'undo' | 'redo') => {
     if (history[`${name}Stack`].length === 0) return;
-    const before = shapes.store.read();
-    if (name === 'undo') history.undo();
-    else shapes.store.redo();
+    const [before, notes] = [shapes.store.read(), notesIn(doc).toJSON()];
+    history[name]();
+    if (notes !== notesIn(doc).toJSON()) return;
     const after = shapes.store.read();
     if (before.size === after.size && [...before].every(([id, shape]) => equalityDeep(shape, after.get(id))))
       api.setToast({ message: `That step has been overridden, so there was nothing to ${name}.` });
@@ -123,7 +132,11 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
   for (const event of STEP_STARTS) addEventListener(event, startStep, options);
   addEventListener('keydown', handleKey, options);
   addEventListener('beforeinput', handleInput, options);
-  return () => listening.abort();
+  const part = history.shareRestoresWith(historyOf(notesIn(doc)));
+  return () => {
+    listening.abort();
+    part();
+  };
 }
 
 function actionFor({ ctrlKey, metaKey, shiftKey, key, code }: KeyboardEvent | React.KeyboardEvent) {
