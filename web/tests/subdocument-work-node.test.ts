@@ -36,6 +36,10 @@ test("a subdocument's own awareness has its id, by which an editor knows its use
   await holds(() => other?.getStates().get(pageOf(hers).clientID)?.user === 'Ann');
 });
 
+test('so does the outer awareness', { todo: 'a known issue' }, () => {
+  assert.equal(hers.awareness.clientID, pageOf(hers).clientID);
+});
+
 test("the outer board gives and discards a subdocument's refused edits", async () => {
   line.cut();
   pageOf(his).getText().insert(0, 'refused');
