@@ -263,6 +263,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Changes to a shape that a restore takes off](changes-during-a-restore.md)
 - [Restores that take turns](restoring-in-turn.md)
 - [A device's work in proportion](work-in-proportion.md)
+- [The worker parks calls in one place, by one table](one-place-to-park-calls.md)
 - [Spaces in the app](spaces-in-the-app.md)
 
 ## Testing

@@ -719,6 +719,24 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A closed client's provider hid that a subdocument's edits were unsaved](closed-provider-hides-stranded-edits.md)
 - [A preloaded document was called saved too soon, or never](borrowed-content-state.md)
 - [A document that had typed 2^31 letters could save nothing more](long-lived-document-is-refused-for-good.md)
+- [An edit overtook the removal before it](edit-overtakes-removal.md)
+- [Later calls overtook earlier ones, and flush() missed some](calls-overtake-each-other.md)
+- [A destroyed provider called saved work refused](saved-work-called-refused.md)
+- [A keystroke waited for 2,000 files](keystroke-behind-files.md)
+- [With full storage, calls ran twice, were called void, or stopped all edits](full-storage-doubles-calls.md)
+- [With full storage, a provider that had reconnected was never saved again](full-storage-reconnect.md)
+- [After a takeover, signOut() erased the edits of a blocked tab](sign-out-ignores-a-blocked-tab.md)
+- **Partly open:** [A subdocument's refused work could be neither had nor discarded from its outer board](subdocuments-refused-work.md)
+- [published() resolved before a signed-in device listed any board](published-before-any-board.md)
+- [Rows changed without a new version of the store](rows-changed-without-a-version.md)
+- [The app lost its device when the federation file was reformatted](app-loses-its-device.md)
+- [Right secrets were refused as people copy them](copied-secrets-refused.md)
+- [Two commands on one home waited for each other across a pipe](pipes-on-one-home.md)
+- [board show of a mistyped id printed an empty board](mistyped-board-shows-empty.md)
+- [Undo of a restore lost a colleague's changes](undo-of-a-restore-loses-work.md)
+- [Ctrl+Z after a restore deleted words, and Undo brought back only the shapes](undo-after-a-restore-deletes-words.md)
+- [The app's pages did not show refused work as it changed](app-hides-refused-work.md)
+- [The app said several untrue things](app-says-untrue-things.md)
 
 ## The whiteboard app
 
