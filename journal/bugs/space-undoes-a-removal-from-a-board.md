@@ -12,4 +12,7 @@
 
 **Tests.** `a_user_who_was_removed_from_the_board_stays_out_whatever_its_role_in_the_space`, `a_backups_old_add_puts_nobody_back`, and `web/tests/app-detaching.test.ts`.
 
+The simulator's histories of teams then found that an unfinished detach added a user again whom an admin had removed from its new group. It now adds again only those whom it has taken out itself.
+`a_detach_does_not_undo_a_removal_from_its_half_made_group` shows it.
+
 **Cost.** Each change of a space takes two commits in each follower, where it took one.

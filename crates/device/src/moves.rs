@@ -43,6 +43,9 @@ pub(crate) struct Job {
     /// Why the detach is being given up.
     #[serde(deserialize_with = "crate::rows::or_default")]
     pub failure: Option<Refused>,
+    /// Those whom the detach itself has taken out of the new group. Anyone else who has gone from there stays out.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    pub taken_out: BTreeSet<UserId>,
     #[serde(skip)]
     pub pass: Pass,
     /// The device has written to the old board since it was copied.

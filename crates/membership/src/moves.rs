@@ -33,6 +33,11 @@ impl Membership {
         self.roster(host, group).is_some_and(|roster| roster.origin() == Some(board))
     }
 
+    /// Whether the user has come to a detached board's group, or lately gone from it.
+    pub fn has_been_in(&mut self, host: &mut impl Host, group: GroupId, user: UserId) -> bool {
+        self.roster(host, group).is_some_and(|roster| roster.came_or_went(user).is_some())
+    }
+
     pub fn adopt(&mut self, host: &mut impl Host, to: GroupId, board: BoardId) -> Result<ChangeId, Error> {
         self.pursue(host, to, Asked::Detach { to }, [Goal::Act(Action::Adopt(board))])
     }

@@ -130,7 +130,6 @@ fn a_detach_that_is_given_up_deletes_nothing_that_its_own_device_saves_meanwhile
 }
 
 #[test]
-#[should_panic(expected = "RemovalDoesNotHold")]
 fn a_detach_does_not_undo_a_removal_from_its_half_made_group() {
     let (mut world, mut history, [ann, bob, ..], board) = team();
     // The copy takes a few seconds.

@@ -1,7 +1,7 @@
 //! The admin's part of a move: making the new group, and naming it in the space.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_wire::{BoardId, GroupId, UserId};
 
@@ -109,7 +109,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 detaching.awaited.push(self.core.membership.adopt(&mut self.core.context, to, old)?);
                 Vec::new()
             }
-            Some(to) => Vec::from_iter(self.changes_for(old, to, detaching).into_iter().map(|it| (to, it))),
+            Some(to) => Vec::from_iter(
+                self.changes_for(old, to, detaching, &mut job.taken_out).into_iter().map(|it| (to, it)),
+            ),
             None => {
                 let title = self.title_of(old);
                 let (to, created) = self.core.membership.create_group(&mut self.core.context, &title)?;
@@ -155,7 +157,13 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Those that give the new group the members and the owner that it should have.
-    fn changes_for(&mut self, old: BoardId, to: GroupId, detaching: &mut Detaching) -> Vec<Change> {
+    fn changes_for(
+        &mut self,
+        old: BoardId,
+        to: GroupId,
+        detaching: &mut Detaching,
+        taken_out: &mut BTreeSet<UserId>,
+    ) -> Vec<Change> {
         let (wanted, own) = (self.wanted_members(old.group, detaching.inherit), self.user());
         let held = self.core.membership.members(&mut self.core.context, to).into_iter();
         let held = BTreeMap::from_iter(held.filter(|it| it.user != own).map(|it| (it.user, it.role)));
@@ -181,10 +189,20 @@ impl<S: Store, D: Document> Device<S, D> {
                 .extend((rank > least && self.owner_of(to) != Some(user)).then_some(Change::Remove { user }));
             least = least.min(rank);
         }
-        let next = wanted.keys().filter(|user| !held.contains_key(user)).map(rank).min();
+        taken_out.retain(|user| !held.contains_key(user));
+        let mut absent = wanted.clone();
+        absent.retain(|user, _| {
+            let may_come = taken_out.contains(user) || self.owner_of(old.group) == Some(*user);
+            !held.contains_key(user)
+                && (may_come || !self.core.membership.has_been_in(&mut self.core.context, to, *user))
+        });
+        taken_out.extend(changes.iter().filter_map(|change| match change {
+            Change::Remove { user } => Some(*user),
+            _ => None,
+        }));
+        let next = absent.keys().map(rank).min();
         for role in [Role::Viewer, Role::Editor, Role::Admin] {
-            let lacking = (wanted.iter())
-                .filter(|(user, it)| **it == role && !held.contains_key(user) && Some(rank(user)) == next);
+            let lacking = absent.iter().filter(|(user, it)| **it == role && Some(rank(user)) == next);
             let users = Vec::from_iter(lacking.map(|(user, _)| *user));
             changes.extend((!users.is_empty()).then_some(Change::Add { users, role }));
         }
