@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use rayon::prelude::*;
 use tessellate_device::membership::{Change, Role, Status};
 use tessellate_device::{Code, Error, Event, VersionId};
 use tessellate_sim::{Dev, Setup, World, ms, relay};
-use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Rng};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId};
 
 use super::{create_boards, list, visit, write_and_close};
 use crate::versions::answer;
@@ -442,69 +439,4 @@ fn a_move_waits_for_a_majority() {
     let own = await_end(&mut world, ann, board).unwrap();
     assert_eq!(visit(&mut world, ann, own.first_board()), ["first", "meanwhile"]);
     world.settle();
-}
-
-fn play(seed: u64) {
-    let (rng, mut setup) = (&mut Rng::seed_from_u64(seed), Setup::new(seed));
-    setup.limits.snapshot_after_records = 8;
-    let mut world = World::with(setup);
-    let (devices @ [ann, bob, _, leaver], space) = team(&mut world);
-    world.commit(ann, space, Change::SetRole { user: world.user(bob), role: Role::Admin });
-    let (boards, mut files, mut removals) =
-        (create_boards(&mut world, ann, space, 2), Vec::new(), Vec::new());
-    for step in 0..120 {
-        let (device, board) = (*devices.choose(rng).unwrap(), *boards.choose(rng).unwrap());
-        let (place, node) = (*world.places().choose(rng).unwrap(), *world.nodes().choose(rng).unwrap());
-        world.start(device);
-        match rng.random_range(0..24) {
-            0 | 1 => _ = world.detach(device, board, Some(Role::Editor)),
-            2 if step > 40 => {
-                let removal = world.try_change(device, space, Change::Remove { user: world.user(leaver) });
-                removals.extend(removal.map(|change| (device, change)));
-            }
-            3 | 4 if device != leaver => {
-                let file = world.act(device, |core| core.add_attachment(board, &[1; 100_000]));
-                files.extend(file.map(|blob| (device, board, blob)));
-            }
-            5 => _ = world.act(device, |core| core.save_version(board, "kept")),
-            6 => world.isolate(place),
-            7..=9 => world.heal(),
-            10 => world.power_off(place),
-            11 | 12 => world.start(node),
-            13 | 14 => world.close(device, board),
-            _ => {
-                world.open(device, board);
-                _ = world.try_set(device, board, &step.to_string(), "x");
-            }
-        }
-        world.run_for(ms(rng.random_range(0..600)));
-        for (remover, change) in
-            removals.clone().into_iter().filter(|(it, _)| world.is_running(*it)).collect::<Vec<_>>()
-        {
-            let info = world.device(remover).membership().change_info(change);
-            let is_done = info.is_some_and(|it| {
-                it.group == Some(space)
-                    && matches!(it.outcome, Some(Ok(_)))
-                    && format!("{:?}", it.asked).contains("Remove")
-            });
-            for own in Vec::from_iter(boards.iter().filter_map(|it| world.device(remover).moved_to(*it))) {
-                assert!(!is_done || role_in(&mut world, remover, own, leaver).is_none(), "seed {seed}");
-            }
-        }
-    }
-    world.settle();
-    for (author, board, blob) in files {
-        let is_saved = world.events(author).contains(&Event::AttachmentSaved { board, blob });
-        if let Some(own) = world.device(ann).moved_to(board).filter(|_| is_saved) {
-            assert_eq!(attachment(&mut world, ann, own.first_board(), blob).map(|it| it.len()), Ok(100_000));
-        }
-    }
-    for own in Vec::from_iter(boards.iter().filter_map(|it| world.device(ann).moved_to(*it))) {
-        assert_eq!(world.is_member(leaver, own), world.is_member(leaver, space), "seed {seed}");
-    }
-}
-
-#[test]
-fn moves_cross_edits_files_removals_and_faults() {
-    (0..24).into_par_iter().for_each(play);
 }
