@@ -60,6 +60,21 @@ One or two seeds of each row were traced, and the rest were sorted by their find
 The check that a removal holds came later, and failed in two of 250 seeds. In both, an admin removes a user from a half-made group, and the detach adds that user again. `a_detach_does_not_undo_a_removal_from_its_half_made_group`
 One more finding was the check's own mistake, which did not know that a group gets a new admin if its last ones delete their accounts.
 
+## After a second round of fixes
+
+At 97a84eb2, 12 of the seeds 2000 to 2299 failed. None lost a value or a file. Only the leak has a script.
+
+| Seeds | Harm | What the trace shows |
+|---|---|---|
+| 2067 | A version is not on the new board. | An editor who joined the space late saves it on the old board, a second after that has moved. It stays on the old one. |
+| 2099 | A saved edit never reaches the new board. | Its author may write on both. The cause is unknown. |
+| 2107 | A backup deletes a group. | The backup holds a detach under way, and users have since been added to that detach's group by hand. |
+| 2065, 2241 | A backup seats a user. | They hold an offboarding with a successor, and adds that were refused. |
+| 2041 | A removed user reads an edit. | Its remover had asked for its own removal before. |
+| 2024, 2030, 2072, 2153, 2167 and two more | An edit takes 6 to 16 s. | Three disks hang in those five. |
+
+A wrong objection (seed 950012831 of the usual kind, at e94c237c) came in the very turn in which its device entered an epoch with a removal. An audit that began before the removal may be the cause, since nothing cancels it then.
+
 ## The private loops
 
-The owners' loop is deleted. The loops of the trash and of versions stay, since they check what a history does not: large files in buckets, equal lists, restores, and thinning over days.
+The loops of owners and of detaching are deleted. The loops of the trash and of versions stay, since they check what a history does not: large files in buckets, equal lists, restores, and thinning over days.
