@@ -99,18 +99,20 @@ test('a renaming that waits for the list offline holds up nothing else, and clos
   await renamed;
 });
 
-test('leave() saves an edit to a subdocument that was loaded in the same tick', async () => {
-  const editor = await open();
-  const [space, one] = await share(editor);
-  const [hers, his] = await Promise.all([synced(admin, one, true), synced(editor, one, true)]);
-  const page = hers.doc.getMap<Y.Doc>().set('page', new Y.Doc());
-  await holds(() => his.doc.subdocs.size > 0 && his.saveState === 'saved');
-  const hisPage = his.doc.getMap<Y.Doc>().get('page') as Y.Doc;
-  hisPage.load();
-  hisPage.getText().insert(0, 'last words');
-  await editor.space(space.id).leave();
-  await holds(() => page.getText().toJSON() === 'last words');
-});
+// The leave and the edit used to race.
+for (const round of [1, 2, 3, 4])
+  test(`leave() saves an edit to a subdocument that was loaded in the same tick, round ${round}`, async () => {
+    const editor = await open();
+    const [space, one] = await share(editor);
+    const [hers, his] = await Promise.all([synced(admin, one, true), synced(editor, one, true)]);
+    const page = hers.doc.getMap<Y.Doc>().set('page', new Y.Doc());
+    await holds(() => his.doc.subdocs.size > 0 && his.saveState === 'saved');
+    const hisPage = his.doc.getMap<Y.Doc>().get('page') as Y.Doc;
+    hisPage.load();
+    hisPage.getText().insert(0, 'last words');
+    await editor.space(space.id).leave();
+    await holds(() => page.getText().toJSON() === 'last words');
+  });
 
 test('a provider that was destroyed with content is not refused once its board has closed', async () => {
   const provider = connectCached(await admin.createBoard());
