@@ -453,6 +453,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Stalls
 
+- **Partly open:** [After an outage, editors waited behind everyone else](editors-are-locked-out-after-an-outage.md)
 - [A remover saved nothing while a needed disk hung](remover-waits-for-hung-disks.md)
 - [A remover's edits waited 7 s while three relays were frozen](remover-waits-for-frozen-relays.md)
 - [With full storage, a removal stopped every later edit](full-store-and-a-removal-stop-edits.md)
@@ -677,6 +678,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## The npm package
 
+- [The package dialled every node each second, and Firefox then kept it offline](package-does-not-back-off.md)
 - [Yjs's undo brought back a paragraph with its words out of order](undo-misplaces-nested-words.md)
 - [Destroying a subdocument's provider left the outer one `saved`](destroyed-subdocument-provider-leaves-saved.md)
 - [In Node.js, a backup that was copied over its folder never opened](node-backup-over-its-folder.md)

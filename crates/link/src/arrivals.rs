@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, ToDevice, ToRelay};
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Shards, Time};
 
 use super::Link;
@@ -126,11 +127,14 @@ impl Link {
 
     /// The node takes no new devices for now, and the connection has ended.
     pub fn handle_turned_away(&mut self, id: ConnectionId, retry: Duration, now: Time, rng: &mut Rng) {
-        if let Some(node) = self.node_of(id) {
+        // A node that dismisses a device which it has admitted means that for every need.
+        let claim = |one: &Connection| if one.stage < Stage::Greeted { one.need } else { Need::Editing };
+        let dialled = self.all().find(|one| one.id == id).map(|one| (one.node, claim(one)));
+        if let Some((node, need)) = dialled {
             self.count_dial(id);
             self.forget(id, now, rng);
             self.settling.note_load(now);
-            self.gateways.shunned.note_turned_away(node, retry, now, rng);
+            self.gateways.shunned.note_turned_away(node, need, retry, now, rng);
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, choose};
 use tessellate_wire::device::ToRelay;
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Disks, Stage};
@@ -74,6 +75,7 @@ impl Link {
 
     /// Closes the candidates that are no gain, and dials those that may be.
     pub fn dial(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        self.gateways.shunned.review_closures(self.need(now), now);
         let timing =
             Vec::from_iter(self.candidates.iter().filter(|it| self.is_timing(it, now)).map(|it| it.id));
         for candidate in self.candidates.iter_mut().filter(|one| timing.contains(&one.id)) {
@@ -407,6 +409,23 @@ impl Link {
         }
     }
 
+    /// A session that only lacks a majority, or is late, still carries edits.
+    pub(super) fn need(&self, now: Time) -> Need {
+        let is_served = self.session.as_ref().is_some_and(|it| !it.is_wrong(now))
+            && !self.is_overdue(now)
+            && !self.is_alone();
+        match () {
+            _ if is_served => Need::Other,
+            _ if self.is_awaited
+                || self.edited_at.is_some_and(|at| now - at < IN_USE_FOR || self.saved_at < Some(at)) =>
+            {
+                Need::Editing
+            }
+            _ if self.open_boards.is_empty() => Need::Other,
+            _ => Need::Viewing,
+        }
+    }
+
     fn is_hurried(&self, now: Time) -> bool {
         self.is_awaited || self.was_in_use(now)
     }
@@ -507,8 +526,9 @@ impl Link {
     pub(super) fn open(&mut self, node: NodeId, reason: DialReason, now: Time) -> Connection {
         self.connections += 1;
         let id = ConnectionId(self.connections);
-        self.outputs.push_back(Output::Connect { connection: id, node });
-        Connection::new(id, node, reason, now)
+        let need = self.need(now);
+        self.outputs.push_back(Output::Connect { connection: id, node, need });
+        Connection::new(id, node, reason, need, now)
     }
 
     pub(super) fn adopt(

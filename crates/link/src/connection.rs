@@ -8,6 +8,7 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{BoardId, NodeId, RelayId, RelaySet, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
@@ -36,6 +37,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
+    /// What the device claimed when it dialled.
+    pub need: Need,
     /// Whether the budget for dials pays for its handshake.
     pub is_charged: bool,
     /// Until it has been counted.
@@ -67,11 +70,12 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, node: NodeId, reason: DialReason, now: Time) -> Connection {
+    pub fn new(id: ConnectionId, node: NodeId, reason: DialReason, need: Need, now: Time) -> Connection {
         Connection {
             id,
             node,
             stage: Stage::Dialled,
+            need,
             is_charged: false,
             reason: Some(reason),
             release: None,

@@ -1,5 +1,6 @@
 //! What a device asks of its driver, and how well it is connected.
 
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{NodeId, RelaySet};
 
 /// Never reused while the device runs.
@@ -11,7 +12,7 @@ pub struct ConnectionId(pub u64);
 pub enum Output {
     /// Dial the node. The relay speaks first, so only frames and failure are reported back.
     /// Several attempts may run at once.
-    Connect { connection: ConnectionId, node: NodeId },
+    Connect { connection: ConnectionId, node: NodeId, need: Need },
     /// One WebSocket message.
     Send { connection: ConnectionId, frame: Vec<u8> },
     /// Drop the connection or the attempt.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
 use super::timers::{BUSY_REMEMBERED, FIRST_SHUN, LONGEST_SHUN, SETTLE_IN, SHUN_REMEMBERED};
@@ -17,6 +18,8 @@ pub(super) struct Shunned(Vec<(NodeId, Shun)>);
 pub(super) struct Shun {
     /// Until then it is not dialled at all.
     pub closed_until: Time,
+    /// What the device needed when it was told so.
+    closed_to: Option<Need>,
     /// Until then its relay is avoided for the boards of its cell.
     pub busy_until: Time,
     /// Until then it counts as a sign that its cell is collapsing.
@@ -69,14 +72,22 @@ impl Shunned {
         self.change(node, now, |shun| shun.busy_until = shun.busy_until.max(now + span.min(LONGEST_SHUN)));
     }
 
-    pub fn note_turned_away(&mut self, node: NodeId, retry: Duration, now: Time, rng: &mut Rng) {
-        self.change(node, now, |shun| shun.closed_until = now + jittered(retry.min(LONGEST_SHUN / 2), rng));
+    pub fn note_turned_away(&mut self, node: NodeId, need: Need, retry: Duration, now: Time, rng: &mut Rng) {
+        let until = now + jittered(retry.min(LONGEST_SHUN / 2), rng);
+        self.change(node, now, |shun| (shun.closed_until, shun.closed_to) = (until, Some(need)));
+    }
+
+    /// A node that has no time for a standby may have some for an editor.
+    pub fn review_closures(&mut self, need: Need, now: Time) {
+        for (_, shun) in self.0.iter_mut().filter(|(_, shun)| Some(need) < shun.closed_to) {
+            (shun.closed_until, shun.closed_to) = (shun.closed_until.min(now), None);
+        }
     }
 
     /// Only what the nodes have asked for themselves stands.
     pub fn pardon(&mut self, relay: RelayId) {
         for (_, shun) in self.0.iter_mut().filter(|(node, _)| node.relay == relay) {
-            *shun = Shun { closed_until: shun.closed_until, ..Shun::default() };
+            *shun = Shun { closed_until: shun.closed_until, closed_to: shun.closed_to, ..Shun::default() };
         }
     }
 

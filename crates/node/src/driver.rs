@@ -201,7 +201,7 @@ impl Driver {
         let store = self.core.store_mut();
         UNFLUSHED_BYTES.store(store.unflushed_bytes() as u64, Ordering::Relaxed);
         COMPACTION_BYTES.store(store.compaction_bytes(), Ordering::Relaxed);
-        self.parts.entrance.set_rate(self.core.connections_per_s());
+        self.parts.entrance.set_rates(self.core.connections_per_s());
         let devices_since = self.parts.devices.unread_since();
         self.parts.devices.begin_reading(now);
         let arrivals = [self.read_trunks(now), devices_since];

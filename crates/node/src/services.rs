@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tessellate_wire::turning_away::Need;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
@@ -41,14 +42,19 @@ pub fn start(
 
     let identity = tessellate_trust::tls::Identity::new(&home.signer.secret, &home.charter.amendments);
     let (_, pinned) = watch::channel(for_devices(tessellate_trust::tls::server_config(identity, None)));
-    let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default()));
-    let browsers =
-        config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone()));
-    for (address, tls, ingresses) in devices.into_iter().chain(browsers) {
+    let devices =
+        config.listen.devices.map(|address| (address, Some(pinned), Networks::default(), Need::Other));
+    // A page cannot put anything into its browser's hello.
+    let browsers = config
+        .browsers
+        .as_ref()
+        .map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone(), Need::Viewing));
+    for (address, tls, ingresses, unspoken_need) in devices.into_iter().chain(browsers) {
         let proxies = Arc::new(Proxies { balancers: config.listen.balancers.clone(), ingresses });
         runtime.spawn(listener::serve(
             bind(address)?,
             entrance.clone(),
+            unspoken_need,
             tls,
             proxies,
             descriptors.clone(),

@@ -13,7 +13,7 @@ mod owner;
 mod questions;
 
 pub use beats::Haste;
-pub use door::Door;
+pub use door::{Door, Rates};
 pub use job::{Job, JobDone, Pool};
 pub use node::{Lag, Node, Output};
 pub use owner::bucket::{BucketDone, BucketJob, BucketSettings, objects};

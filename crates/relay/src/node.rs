@@ -511,9 +511,10 @@ impl<S: Store> Node<S> {
     }
 
     /// For the driver's [`crate::Door`].
-    pub fn connections_per_s(&self) -> u32 {
+    pub fn connections_per_s(&self) -> door::Rates {
         let cx = &self.owner.shared.cx;
-        door::rate(cx.ladder.usual_strain().max(self.requests_strain(cx.now())), self.gateway.sessions.len())
+        let waiting = [self.owner.viewers_wait(cx.now()) / REQUESTS_PATIENCE, self.requests_strain(cx.now())];
+        door::rates(cx.ladder.usual_strain(), waiting, self.gateway.sessions.len())
     }
 
     /// How many times as long as usual a driver should let arrivals gather.

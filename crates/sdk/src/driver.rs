@@ -183,9 +183,11 @@ impl Driver {
             Output::Connect { connection, .. } if !state.is_online => {
                 self.inputs.push(Input::Closed(connection))
             }
-            Output::Connect { connection, node } => {
-                self.links
-                    .push((connection, Link::dial(state.device.federation(), node, self.dialer.clone())));
+            Output::Connect { connection, node, need } => {
+                self.links.push((
+                    connection,
+                    Link::dial(state.device.federation(), node, need, self.dialer.clone()),
+                ));
                 cx.waker().wake_by_ref();
             }
             Output::Send { connection, frame } => {

@@ -12,7 +12,8 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tessellate_trust::tls::{self, Pinned};
 use tessellate_wire::limits::{CHASE_AFTER, CHASED_BY_DEVICE, MAX_FRAME_BYTES};
-use tessellate_wire::{Federation, NodeId, turning_away};
+use tessellate_wire::turning_away::{self, Need};
+use tessellate_wire::{Federation, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsConnector;
@@ -71,10 +72,10 @@ pub(crate) fn retry_after(error: &SocketError) -> Option<Duration> {
 }
 
 impl Link {
-    pub fn dial(federation: &Federation, node: NodeId, dialer: Option<Dialer>) -> Link {
+    pub fn dial(federation: &Federation, node: NodeId, need: Need, dialer: Option<Dialer>) -> Link {
         let address = federation.device_address(node).map(String::from);
         let relay = Pinned::relay(federation, node.relay);
-        Link::new(Phase::Dialling(connect(node, address, relay, dialer).boxed()))
+        Link::new(Phase::Dialling(connect(node, address, relay, need, dialer).boxed()))
     }
 
     fn new(phase: Phase) -> Link {
@@ -137,6 +138,7 @@ async fn connect(
     node: NodeId,
     address: Option<String>,
     relay: Pinned,
+    need: Need,
     dialer: Option<Dialer>,
 ) -> Result<Phase, SocketError> {
     let address = address.ok_or_else(|| io::Error::other("the node takes no devices"))?;
@@ -145,17 +147,24 @@ async fn connect(
         Some(dialer) => dialer(node, address).await?,
         None => Box::new(crate::tcp::connect(&address).await?),
     };
-    Ok(Phase::Dialling(secure(socket, relay, url).boxed()))
+    Ok(Phase::Dialling(secure(socket, relay, need, url).boxed()))
 }
 
-async fn secure(socket: Box<dyn Socket>, relay: Pinned, url: String) -> Result<Phase, SocketError> {
+async fn secure(
+    socket: Box<dyn Socket>,
+    relay: Pinned,
+    need: Need,
+    url: String,
+) -> Result<Phase, SocketError> {
     let name = tls::SERVER_NAME.try_into().expect("a valid name");
     let retry = Arc::new(OnceLock::new());
     let told = retry.clone();
     let socket: Box<dyn Socket> = Box::new(InspectReader::new(socket, move |bytes| {
         _ = told.get_or_init(|| turning_away::parse(bytes))
     }));
-    let tls = TlsConnector::from(tls::client_config(relay)).connect(name, socket).await.map_err(|error| {
+    let mut config = Arc::unwrap_or_clone(tls::client_config(relay));
+    config.alpn_protocols.extend(need.protocol().map(Vec::from));
+    let tls = TlsConnector::from(Arc::new(config)).connect(name, socket).await.map_err(|error| {
         retry.get().copied().flatten().map_or(error, |retry| io::Error::other(TurnedAway(retry)))
     })?;
     Ok(Phase::Dialling(upgrade(tls, url).boxed()))
@@ -187,9 +196,22 @@ mod tests {
         {
             let (near, mut far) = tokio::io::duplex(4096);
             tokio::io::AsyncWriteExt::write_all(&mut far, answer.as_bytes()).await.unwrap();
-            let error =
-                secure(Box::new(near), key.public().into(), "wss://relay/".into()).await.err().unwrap();
+            let error = secure(Box::new(near), key.public().into(), Need::Other, "wss://relay/".into())
+                .await
+                .err()
+                .unwrap();
             assert_eq!(retry_after(&error), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_can_read_the_need_in_the_first_bytes() {
+        let key = SecretKey::generate(&mut rand::SeedableRng::seed_from_u64(7));
+        for need in Need::ALL {
+            let ((near, mut far), mut first) = (tokio::io::duplex(4096), [0; 512]);
+            tokio::spawn(secure(Box::new(near), key.public().into(), need, "wss://relay/".into()));
+            let length = tokio::io::AsyncReadExt::read(&mut far, &mut first).await.unwrap();
+            assert_eq!(Need::claimed_in(&first[..length]), need);
         }
     }
 
@@ -198,7 +220,7 @@ mod tests {
         let (key, (near, far)) =
             (SecretKey::generate(&mut rand::SeedableRng::seed_from_u64(7)), tokio::io::duplex(4096));
         let mut link = Link::new(Phase::Dialling(
-            secure(Box::new(near), key.public().into(), "wss://relay/".into()).boxed(),
+            secure(Box::new(near), key.public().into(), Need::Editing, "wss://relay/".into()).boxed(),
         ));
         let acceptor = TlsAcceptor::from(Arc::new(tls::server_config(tls::Identity::new(&key, &[]), None)));
         let relay = async {

@@ -210,6 +210,9 @@ pub struct Opening {
     /// The reader has been following the board, and wants to be [bridged](crate::bridge) if this request has to wait.
     #[serde(default)]
     pub was_live: bool,
+    /// The reader's own edits wait for the answer.
+    #[serde(default)]
+    pub has_edits: bool,
 }
 
 /// Enough of a record for a relay to find it among a topic's latest.

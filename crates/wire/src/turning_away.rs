@@ -1,6 +1,8 @@
 //! What a node answers, in place of any handshake, to a connection that it has no time for.
 //!
-//! It is plain HTTP, so that a proxy understands it too. Anyone on the path can forge it.
+//! A caller says in its first bytes how much it needs one.
+//!
+//! The answer is plain HTTP, so that a proxy understands it too. Anyone on the path can forge it.
 
 use std::time::Duration;
 
@@ -8,6 +10,36 @@ use std::time::Duration;
 pub const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
 const START: &str = "HTTP/1.1 503 Service Unavailable\r\nRetry-After: ";
+
+/// Why a device dials, most pressing first. A node that is short of time lets those in first. It cannot check the claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// It has no session that works, and has edits to save or a caller that waits.
+    Editing,
+    /// It has none, and shows a board.
+    Viewing,
+    /// It is idle, or is served elsewhere.
+    Other,
+}
+
+impl Need {
+    pub const ALL: [Need; 3] = [Need::Editing, Need::Viewing, Need::Other];
+
+    /// What a device offers by ALPN, which TLS sends in the clear. No node selects it.
+    pub fn protocol(self) -> Option<&'static [u8]> {
+        match self {
+            Need::Editing => Some(b"tessellate-editing"),
+            Need::Viewing => Some(b"tessellate-viewing"),
+            Need::Other => None,
+        }
+    }
+
+    /// Parsing the hello would cost more than turning its sender away, and would prove nothing.
+    pub fn claimed_in(first_bytes: &[u8]) -> Need {
+        let has = |name: &[u8]| first_bytes.windows(name.len()).any(|bytes| bytes == name);
+        Need::ALL.into_iter().find(|need| need.protocol().is_some_and(has)).unwrap_or(Need::Other)
+    }
+}
 
 /// The time is rounded up to whole seconds.
 pub fn answer(retry: Duration) -> String {

@@ -181,6 +181,18 @@ impl Core {
         self.device.handle_closed(ConnectionId(connection as u64));
     }
 
+    /// A dial has failed, and nothing says whether a node has turned it away.
+    #[wasm_bindgen(js_name = handleFailedDial)]
+    pub fn handle_failed_dial(&mut self, connection: f64) {
+        self.device.handle_progress(ConnectionId(connection as u64));
+        self.handle_closed(connection);
+    }
+
+    #[wasm_bindgen(js_name = handleTurnedAway)]
+    pub fn handle_turned_away(&mut self, connection: f64, retry_s: u16) {
+        self.device.handle_turned_away(ConnectionId(connection as u64), std::time::Duration::from_secs(retry_s.into()));
+    }
+
     #[wasm_bindgen(js_name = handleSynced)]
     pub fn handle_synced(&mut self) {
         self.device.handle_synced();

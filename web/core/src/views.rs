@@ -203,7 +203,7 @@ impl Turn {
 impl Output {
     fn of(output: device::Output, federation: &Federation) -> Output {
         match output {
-            device::Output::Connect { connection, node } => {
+            device::Output::Connect { connection, node, .. } => {
                 let url = federation.browser_url(node).map(String::from);
                 Output::Connect { connection: connection.0, url }
             }

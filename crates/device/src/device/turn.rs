@@ -165,6 +165,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.lost_majority_at = Some(self.core.context.now());
             }
             self.core.context.emit(Event::Connectivity(connectivity));
+            self.mailboxes.keys().for_each(|topic| self.core.context.agenda.touch(*topic));
             if connectivity != Connectivity::Offline {
                 self.renewal.handle_online();
             }
@@ -341,7 +342,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub(super) fn subscribe_if_due(&mut self, topic: Topic) {
         self.subscriptions.advance(&mut self.core, topic, |core| match topic {
-            Topic::Board(id) => self.boards.get_mut(&id)?.opening(core),
+            Topic::Board(id) => {
+                let opening = self.boards.get_mut(&id)?.opening(core)?;
+                Some(tessellate_wire::device::Opening {
+                    has_edits: self.outbox.has_entries(topic),
+                    ..opening
+                })
+            }
             _ => self.mailboxes.get_mut(&topic)?.opening(core),
         });
     }

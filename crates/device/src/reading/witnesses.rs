@@ -145,6 +145,7 @@ impl Witnesses {
             relays,
             is_routine,
             was_live: false,
+            has_edits: false,
         })
     }
 
@@ -252,7 +253,10 @@ impl Witnesses {
             Some(round) => is_stuck.then_some(round.began + ASK_EVERY),
             None => self.next_round.into_iter().chain(self.next_quick_round).min(),
         };
-        if due.is_some_and(|at| context.is_due(feed.topic, at))
+        // Only a majority can vouch for mail, and the device attends to it again when one is back.
+        let is_in_vain = feed.topic.group().is_none() && context.link.reachable().len() < MAJORITY;
+        if !is_in_vain
+            && due.is_some_and(|at| context.is_due(feed.topic, at))
             && let Some(round) = self.begin(context, feed, epoch)
         {
             context.ask(feed.topic, round.question, round.asked, round.is_routine);

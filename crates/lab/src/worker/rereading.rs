@@ -38,6 +38,8 @@ impl Team {
             device.cut_off();
             device.leave();
         }
+        // Thousands of sign-ins would hold up other teams' audits, which would then find violations of their own.
+        self.run.clock.sleep_until(self.run.timeline.audited).await;
         let readings = by_creator.into_iter().map(|(creator, boards)| async move {
             let reader = &self.recover(creator).await;
             let readings = boards.into_iter().map(|(index, history)| async move {
@@ -68,9 +70,10 @@ impl Team {
     /// Ends once the reader lacks nothing.
     async fn read(&self, reader: &Device, index: usize, history: &mut GroupHistory) -> Result<()> {
         let id = self.groups[index].id;
-        reader.client.group(id.group).joined().await?;
+        // A device takes the seats for its open boards first.
         let board =
             reader.open(id, Opening { is_full: true, is_timed: false, is_writer: false, is_viewer: true })?;
+        reader.client.group(id.group).joined().await?;
         loop {
             board.sync().await?;
             reader.recorder.note_held(id, &board.merged_edits()?);

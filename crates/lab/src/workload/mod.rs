@@ -141,7 +141,7 @@ impl Workload {
         ensure!(has_both, "a relay needs at least one owner and one gateway");
         ensure!(self.phases.iter().any(|phase| phase.measured), "no phase is measured");
         let seconds: f64 = self.phases.iter().map(|phase| phase.seconds).sum();
-        ensure!(self.drain_s >= 0.0 && seconds + 3.0 * self.drain_s <= 3600.0, "a run lasts an hour at most");
+        ensure!(self.drain_s >= 0.0 && seconds + 5.0 * self.drain_s <= 3600.0, "a run lasts an hour at most");
         self.links.validate()?;
         for class in &self.teams {
             class.validate(&self.phases).with_context(|| format!("in the teams `{}`", class.name))?;

@@ -14,6 +14,8 @@ use crate::time::{self, Micros, NEVER, Span};
 
 /// The lengths of the windows after each fault's start and end. No option scales them.
 const WINDOWS_S: [u32; 2] = [4, 10];
+/// A sign-in commits in every group of its user, and thousands may be needed.
+const REREADING_DRAINS: Micros = 3;
 const SHORTEST_REREADING: Micros = 30_000_000;
 
 /// Each region has one relay, and is named by its seat.
@@ -124,7 +126,7 @@ pub struct Timeline {
     pub drained: Micros,
     /// The audit gets as long again as draining.
     pub audited: Micros,
-    /// So does the reading of boards with violations.
+    /// Boards with violations are read between that and this.
     pub reread: Micros,
 }
 
@@ -165,7 +167,7 @@ impl Timeline {
         }
         let drain = time::from_seconds(drain_s);
         let (drained, audited) = (end + drain, end + 2 * drain);
-        let reread = audited + drain.max(SHORTEST_REREADING);
+        let reread = audited + (REREADING_DRAINS * drain).max(SHORTEST_REREADING);
         Timeline { phases, faults, windows, end, drained, audited, reread }
     }
 

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use socket2::SockRef;
-use tessellate_wire::turning_away;
+use tessellate_wire::turning_away::{self, Need};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -23,8 +23,13 @@ use crate::timers::{ACCEPT_RETRY, FAREWELL, HANDSHAKE_TIMEOUT};
 const BACKLOG: u32 = 8_192;
 /// Most wait for their device. This bounds their memory.
 const HANDSHAKES_AT_ONCE: usize = 16_384;
-/// Descriptors that devices cannot take, since the store needs them.
+/// Descriptors that devices cannot take, since the store needs them: 256 for its index, and two for each of 64 readers.
 const RESERVED_DESCRIPTORS: u64 = 512;
+/// Under a lower limit than that, devices still get these.
+const LEAST_DESCRIPTORS: u64 = 40;
+
+/// A device's whole hello fits.
+const PEEKED_BYTES: usize = 512;
 
 /// A connection that has finished its handshakes.
 pub struct Accepted {
@@ -45,7 +50,7 @@ pub fn descriptor_budget() -> Arc<Semaphore> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24);
     // Linux doubles its table of descriptors as needed, and each time stalls every thread that opens a file.
     drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), limit.min(1 << 16) as i32 - 1));
-    Arc::new(Semaphore::new((limit - RESERVED_DESCRIPTORS.min(limit / 2)) as usize))
+    Arc::new(Semaphore::new(limit.saturating_sub(RESERVED_DESCRIPTORS).max(LEAST_DESCRIPTORS) as usize))
 }
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
@@ -58,9 +63,11 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// A caller that claims no need is taken to have `unspoken_need`.
 pub async fn serve(
     listener: TcpListener,
     entrance: Arc<Entrance>,
+    unspoken_need: Need,
     tls: Option<Tls>,
     proxies: Arc<Proxies>,
     descriptors: Arc<Semaphore>,
@@ -74,7 +81,7 @@ pub async fn serve(
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
         let (proxies, entrance) = (proxies.clone(), entrance.clone());
         tokio::spawn(async move {
-            let setting_up = set_up(socket, tls, &proxies, &entrance, descriptor);
+            let setting_up = set_up(socket, tls, &proxies, &entrance, unspoken_need, descriptor);
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, setting_up).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
                 Ok(accepted) => mailbox.post(Input::Device(accepted)),
@@ -106,13 +113,16 @@ async fn set_up(
     tls: Option<Arc<ServerConfig>>,
     proxies: &Proxies,
     entrance: &Entrance,
+    unspoken_need: Need,
     descriptor: OwnedSemaphorePermit,
 ) -> anyhow::Result<Accepted> {
     let caller = socket.peer_addr()?;
     let address = proxies.admit(&mut socket, caller).await.context(caller)?;
     // A balancer's health check sends nothing, and so spends none of the budget.
-    ensure!(socket.peek(&mut [0]).await? > 0, "{address} hung up");
-    if let Err(retry) = entrance.knock() {
+    let mut first = [0; PEEKED_BYTES];
+    let length = socket.peek(&mut first).await?;
+    ensure!(length > 0, "{address} hung up");
+    if let Err(retry) = entrance.knock(Need::claimed_in(&first[..length]).min(unspoken_need)) {
         turn_away(socket, retry).await?;
         bail!("there is no time for {address}");
     }
@@ -139,7 +149,7 @@ mod tests {
         let (mailbox, inputs) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
         let proxies = Arc::new(Proxies { balancers: Default::default(), ingresses: Default::default() });
         let entrance = Arc::new(Entrance::new(Boot::Current));
-        entrance.set_rate(4);
+        entrance.set_rates([4; 3]);
         let mut callers = Vec::new();
         for _ in 0..64 {
             drop(TcpStream::connect(address).await.unwrap());
@@ -150,6 +160,7 @@ mod tests {
         tokio::spawn(serve(
             listener,
             entrance.clone(),
+            Need::Other,
             None,
             proxies,
             Arc::new(Semaphore::new(128)),

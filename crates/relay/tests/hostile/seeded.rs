@@ -248,6 +248,7 @@ impl Attacker {
                         relays,
                         is_routine: false,
                         was_live: nonce % 2 == 0,
+                        has_edits: nonce % 3 == 0,
                     })
                 }),
             },

@@ -191,7 +191,7 @@ impl World {
                 break;
             }
             match output {
-                Output::Connect { connection, node } => self.dial(device, connection, node),
+                Output::Connect { connection, node, need } => self.dial(device, connection, node, need),
                 Output::Send { connection, frame } => self.send_up(device, connection, Some(&frame)),
                 Output::Close { connection } => self.send_up(device, connection, None),
                 Output::Sync => {

@@ -9,6 +9,7 @@ use tessellate_relay::SessionId;
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::Assembler;
+use tessellate_wire::turning_away::Need;
 use tessellate_wire::{NodeId, Time};
 
 use super::processor::{HANDSHAKE_NS, TURNING_AWAY_NS};
@@ -45,7 +46,7 @@ struct Pipe {
 }
 
 enum Segment {
-    Open,
+    Open(Need),
     /// With the bytes that the node has yet to be told are written.
     Frame(Bytes, usize),
     /// With the time to come back.
@@ -80,7 +81,7 @@ impl World {
         }
     }
 
-    pub(super) fn dial(&mut self, device: Dev, connection: ConnectionId, node: NodeId) {
+    pub(super) fn dial(&mut self, device: Dev, connection: ConnectionId, node: NodeId, need: Need) {
         self.note(format_args!("{:?} dials {:?}", device, Place::from(node)));
         let (pipes, interceptors) = Default::default();
         self.sockets.push(Socket {
@@ -94,7 +95,7 @@ impl World {
             longhand: Longhand::default(),
         });
         self.handsets[device.0].line.traffic.dials += 1;
-        self.push(self.sockets.len() - 1, Direction::Up, Segment::Open, Duration::ZERO);
+        self.push(self.sockets.len() - 1, Direction::Up, Segment::Open(need), Duration::ZERO);
     }
 
     /// Sends a frame from a device, or with `None` closes its end.
@@ -160,11 +161,11 @@ impl World {
     fn arrive_at_node(&mut self, index: usize, segment: Segment) {
         let Socket { device, node, connection, session, .. } = self.sockets[index];
         match (segment, session) {
-            (Segment::Open, _) if self.is_running(node) => {
+            (Segment::Open(need), _) if self.is_running(node) => {
                 if let Some(connection) = connection {
                     self.feed_device(device, |core| core.handle_progress(connection));
                 }
-                if let Err(retry) = self.knock(node) {
+                if let Err(retry) = self.knock(node, need) {
                     self.note(format_args!("{:?} turns {device:?} away for {retry:?}", Place::from(node)));
                     return self.push(index, Direction::Down, Segment::TurnedAway(retry), Duration::ZERO);
                 }
@@ -185,10 +186,10 @@ impl World {
         }
     }
 
-    fn knock(&mut self, node: NodeId) -> Result<(), Duration> {
+    fn knock(&mut self, node: NodeId, need: Need) -> Result<(), Duration> {
         let (now, machine) = (self.now, self.machine(node));
         let verdict =
-            machine.door.knock(now, machine.core.as_ref().expect("it is running").connections_per_s());
+            machine.door.knock(now, need, machine.core.as_ref().expect("it is running").connections_per_s());
         machine.processor.charge(if verdict.is_ok() { HANDSHAKE_NS } else { TURNING_AWAY_NS });
         verdict
     }
@@ -260,7 +261,7 @@ impl World {
     fn push(&mut self, index: usize, direction: Direction, segment: Segment, delay: Duration) {
         let (from, to) = self.sockets[index].ends(direction);
         let bytes = match &segment {
-            Segment::Open => HANDSHAKE_BYTES,
+            Segment::Open(_) => HANDSHAKE_BYTES,
             Segment::Frame(frame, _) => frame.len(),
             Segment::TurnedAway(_) | Segment::Close => 0,
         };

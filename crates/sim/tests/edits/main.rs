@@ -21,6 +21,7 @@ mod crowds;
 mod diagnosis;
 mod dialling;
 mod discarding;
+mod doors;
 mod dormant;
 mod ended_accounts;
 mod entrances;

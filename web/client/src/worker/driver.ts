@@ -10,11 +10,8 @@ import { InOrder } from './turns.js';
 import { type Concern, Waits } from './waits.js';
 
 export class Driver {
-  private readonly links = new Links(
-    (connection, frame) => this.act((core) => core.handleFrame(connection, frame)),
-    (connection) => this.act((core) => core.handleClosed(connection)),
-  );
   private readonly sending = new InOrder();
+  private readonly links = new Links((news) => this.act(news));
   private readonly planTurn = behindInput(() => this.takeTurn());
   /** Of the changes that ended in the last turn. */
   private readonly outcomes = new Map<number, Outcome>();

@@ -9,8 +9,23 @@ const CHASE_AFTER_MS = 10;
 /** Only the relay can see losses. After each chaser from it, the device chases up to this many writes. */
 const CHASED_WRITES = 8;
 
+/** Only Node.js lets a socket read the answer to a failed dial. */
+export interface Socket extends WebSocket {
+  /** In seconds, if that was a node's 503. */
+  retryAfter?: number;
+}
+
+/** What the core is told. */
+export interface Listener {
+  handleFrame(connection: number, frame: Uint8Array): void;
+  handleClosed(connection: number): void;
+  handleFailedDial(connection: number): void;
+  handleTurnedAway(connection: number, retryAfter: number): void;
+}
+
 interface Link {
-  socket: WebSocket;
+  socket: Socket;
+  hasOpened: boolean;
   chasers: number;
   chase?: ReturnType<typeof setTimeout>;
 }
@@ -18,10 +33,7 @@ interface Link {
 export class Links {
   private readonly links = new Map<number, Link>();
 
-  constructor(
-    private readonly onFrame: (connection: number, frame: Uint8Array) => void,
-    private readonly onClosed: (connection: number) => void,
-  ) {}
+  constructor(private readonly tell: (news: (core: Listener) => void) => void) {}
 
   carryOut(output: LinkOutput): void {
     const link = this.links.get(output.connection);
@@ -40,27 +52,32 @@ export class Links {
       console.warn(`Cannot dial ${url}`, error);
       return this.fail(connection);
     }
-    const link: Link = { socket, chasers: 0 };
+    const link: Link = { socket, hasOpened: false, chasers: 0 };
     socket.binaryType = 'arraybuffer';
+    socket.onopen = () => (link.hasOpened = true);
     socket.onclose = () => this.fail(connection);
     socket.onmessage = ({ data }) => {
       if (!(data instanceof ArrayBuffer)) this.fail(connection);
       else if (data.byteLength === 0) link.chasers = CHASED_WRITES;
-      else this.onFrame(connection, new Uint8Array(data));
+      else this.tell((core) => core.handleFrame(connection, new Uint8Array(data)));
     };
     this.links.set(connection, link);
   }
 
   private fail(connection: number): void {
+    const link = this.links.get(connection);
+    const retryAfter = link?.socket.retryAfter;
     this.drop(connection);
-    this.onClosed(connection);
+    if (retryAfter !== undefined) this.tell((core) => core.handleTurnedAway(connection, retryAfter));
+    else if (link?.hasOpened === false) this.tell((core) => core.handleFailedDial(connection));
+    else this.tell((core) => core.handleClosed(connection));
   }
 
   private drop(connection: number): void {
     const socket = this.links.get(connection)?.socket;
     if (!socket) return;
     this.links.delete(connection);
-    socket.onclose = socket.onmessage = null;
+    socket.onopen = socket.onclose = socket.onmessage = null;
     socket.close();
   }
 }

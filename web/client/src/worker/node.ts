@@ -15,13 +15,22 @@ import { sharedLookup } from './names.js';
 import { buffersOf, salvage } from './salvage.js';
 
 const lookup = sharedLookup(lookUp);
+/** Anyone on the path can forge a 503. */
+const LONGEST_RETRY_S = 30;
 
 /** Node.js 20 has no WebSocket of its own. Later releases use this too, so that there is one kind to test. */
 class Socket extends WebSocket {
+  retryAfter?: number;
+
   constructor(url: string) {
     super(url, { perMessageDeflate: false, lookup });
     // `close` follows, as in a browser. Without a listener the error would be thrown.
     this.on('error', () => undefined);
+    this.on('unexpected-response', (_, { statusCode, headers }) => {
+      const seconds = Number(headers['retry-after']);
+      if (statusCode === 503 && seconds >= 0) this.retryAfter = Math.min(seconds, LONGEST_RETRY_S);
+      this.terminate();
+    });
   }
 }
 Object.assign(globalThis, { WebSocket: Socket });

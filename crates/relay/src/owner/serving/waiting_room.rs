@@ -28,12 +28,13 @@ const MAX_BYTES: usize = 128 << 20;
 const MOST_COMPARED: usize = 64;
 /// A question to each peer, and its answer.
 const ROUND_BYTES: usize = 2 * (RELAYS - 1) * MESSAGE_BYTES;
-/// Those that open a board go first, since they see no edit meanwhile. Then sessions that are under way outweigh new ones,
-/// so that what has been begun is finished before it times out.
-const LINES: [Class; 3] = [Class::Readers, Class::Readers, Class::NewReaders];
-const VIEWERS: usize = 0;
-const KNOWN: usize = 1;
-const NEW: usize = 2;
+/// Those whose edits wait for the answer go first, and then those that open a board, since they see no edit meanwhile. Then
+/// sessions that are under way outweigh new ones, so that what has been begun is finished before it times out.
+const LINES: [Class; 4] = [Class::Readers, Class::Readers, Class::Readers, Class::NewReaders];
+const EDITORS: usize = 0;
+const VIEWERS: usize = 1;
+const KNOWN: usize = 2;
+const NEW: usize = 3;
 
 #[derive(Default)]
 pub struct WaitingRoom {
@@ -51,8 +52,8 @@ struct Queue {
     since: Time,
     /// With their sizes.
     requests: VecDeque<(Request, usize)>,
-    /// How many of those lead up to the last that is for an open board.
-    urgent: usize,
+    /// How many of those lead up to the last that belongs in each of the first lines.
+    urgent: [usize; KNOWN],
 }
 
 impl WaitingRoom {
@@ -75,9 +76,9 @@ impl WaitingRoom {
         self.bytes += bytes;
         let queue = self.queues.entry(caller.session).or_insert_with(|| {
             self.untold.push_back((now, caller.session));
-            Queue { caller, since: now, requests: VecDeque::new(), urgent: 0 }
+            Queue { caller, since: now, requests: VecDeque::new(), urgent: [0; KNOWN] }
         });
-        let is_urgent = is_for_viewer(&request);
+        let line = urgent_line(&request);
         // A device that has waited long asks again. Its place is kept, and the work is done once.
         let last =
             queue.requests.iter_mut().rev().take(MOST_COMPARED).find(|(it, _)| it.topic() == request.topic());
@@ -86,8 +87,10 @@ impl WaitingRoom {
             Some(earlier) => self.bytes -= std::mem::replace(earlier, (request, bytes)).1,
             None => queue.requests.push_back((request, bytes)),
         }
-        if is_urgent && std::mem::replace(&mut queue.urgent, queue.requests.len()) == 0 {
-            self.lines[VIEWERS].push_back((now, caller.session));
+        if let Some(line) = line
+            && std::mem::replace(&mut queue.urgent[line], queue.requests.len()) == 0
+        {
+            self.lines[line].push_back((now, caller.session));
         }
     }
 }
@@ -97,6 +100,11 @@ impl<S: Store> Owner<S> {
     pub fn wait(&self, now: Time) -> Duration {
         let firsts = self.waiting.lines.iter().filter_map(VecDeque::front);
         firsts.min().map_or(Duration::ZERO, |(since, _)| now - *since)
+    }
+
+    /// The same for one that has a board open.
+    pub fn viewers_wait(&self, now: Time) -> Duration {
+        self.waiting.lines[VIEWERS].front().map_or(Duration::ZERO, |(since, _)| now - *since)
     }
 
     pub(super) fn admit(&mut self, caller: Caller, request: Request) {
@@ -109,11 +117,8 @@ impl<S: Store> Owner<S> {
             return self.serve(caller, request);
         }
         if is_first() {
-            let line = match self.shared.audiences.is_known(session) {
-                _ if is_for_viewer(&request) => VIEWERS,
-                true => KNOWN,
-                false => NEW,
-            };
+            let usual = if self.shared.audiences.is_known(session) { KNOWN } else { NEW };
+            let line = urgent_line(&request).unwrap_or(usual);
             let has_time =
                 self.waiting.lines[line].is_empty() && self.shared.cx.scheduler.has_credit(LINES[line]);
             if has_time {
@@ -121,7 +126,7 @@ impl<S: Store> Owner<S> {
                 self.shared.cx.scheduler.charge(LINES[line], price.max(unbriefed * ROUND_BYTES));
                 return self.serve(caller, request);
             }
-            self.waiting.lines[line].extend((line != VIEWERS).then_some((self.shared.cx.now(), session)));
+            self.waiting.lines[line].extend((line >= KNOWN).then_some((self.shared.cx.now(), session)));
         }
         self.waiting.push(caller, request, self.shared.cx.now());
         if self.waiting.bytes > MAX_BYTES {
@@ -139,7 +144,7 @@ impl<S: Store> Owner<S> {
         while let Some(group) = self.shared.epochs.briefing.poll_answered() {
             self.resume_if_briefed(group);
         }
-        for line in [NEW, VIEWERS, KNOWN] {
+        for line in [NEW, EDITORS, VIEWERS, KNOWN] {
             while self.shared.cx.scheduler.has_credit(LINES[line])
                 && let Some((_, session)) = self.waiting.lines[line].pop_front()
             {
@@ -176,12 +181,12 @@ impl<S: Store> Owner<S> {
         let Some(mut queue) = self.waiting.queues.remove(&session) else { return };
         while let Some((request, bytes)) = queue.requests.pop_front() {
             let has_turn =
-                self.shared.cx.scheduler.has_credit(LINES[line]) && (line != VIEWERS || queue.urgent > 0);
+                self.shared.cx.scheduler.has_credit(LINES[line]) && queue.urgent.get(line) != Some(&0);
             if price_of(&request) > 0 && !has_turn {
-                let next = if queue.urgent > 0 { VIEWERS } else { KNOWN };
+                let next = queue.urgent.iter().position(|count| *count > 0).unwrap_or(KNOWN);
                 self.waiting.lines[next].push_back((self.shared.cx.now(), session));
             } else if self.clears(queue.caller, &request, LINES[line]) {
-                queue.urgent = queue.urgent.saturating_sub(1);
+                queue.urgent = queue.urgent.map(|count| count.saturating_sub(1));
                 self.waiting.bytes -= bytes;
                 self.serve(queue.caller, request);
                 continue;
@@ -226,14 +231,16 @@ pub fn is_edit(request: &Request) -> bool {
         && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
 }
 
-/// An author that asks about the epoch holds its edits back until the answer, so its viewers wait too.
-fn is_for_viewer(request: &Request) -> bool {
-    matches!(
-        request,
+/// An author that asks about the epoch holds its edits back until the answer.
+fn urgent_line(request: &Request) -> Option<usize> {
+    match request {
+        Request::Subscribe { topic: Topic::Board(_), opening: Some(it), .. } if it.has_edits => Some(EDITORS),
+        Request::AskWitnesses { topic: Topic::Intents(_), is_routine: false, .. } => Some(EDITORS),
         Request::Subscribe { topic: Topic::Board(_), interest: Interest::Live, .. }
-            | Request::AskWitnesses { topic: Topic::Board(_) | Topic::Intents(_), is_routine: false, .. }
-            | Request::Fetch { topic: Topic::Board(_), .. }
-    )
+        | Request::AskWitnesses { topic: Topic::Board(_), is_routine: false, .. }
+        | Request::Fetch { topic: Topic::Board(_), .. } => Some(VIEWERS),
+        _ => None,
+    }
 }
 
 fn supersedes(request: &Request, earlier: &Request) -> bool {

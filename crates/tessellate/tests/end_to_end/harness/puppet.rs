@@ -124,7 +124,7 @@ impl Puppet {
         while strings.core.poll_event().is_some() {}
         while let Some(output) = strings.core.poll_output() {
             match output {
-                Output::Connect { connection, node } => {
+                Output::Connect { connection, node, .. } => {
                     let (sender, unsent) = unbounded_channel();
                     strings.sockets.insert(connection, (sender, Interceptor::default()));
                     strings.longhands.insert(connection, Longhand::default());
