@@ -137,6 +137,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Every doubt has an end](every-doubt-has-an-end.md)
 - [One chooser, and a standby](one-chooser.md)
 - [Choosing a relay in a crowd](crowds-and-queues.md)
+- [Editors first](editors-first.md)
 - [Controlling flow at the sender](flow-control.md)
 - [The parts of the owner, and the timers](parts-of-the-owner.md)
 - [Slow links](slow-links.md)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{RelayId, Topic};
 
 use crate::{relay_of, team};
@@ -112,4 +112,20 @@ fn time_to_save_behind_viewers(is_editor_known: bool) -> Duration {
 fn an_editor_does_not_wait_behind_the_subscriptions_of_viewers() {
     let [known, unknown] = [true, false].map(time_to_save_behind_viewers);
     assert!(known * 3 < unknown * 2, "it took {known:?}, and {unknown:?} in line with the viewers");
+}
+
+#[test]
+#[should_panic(expected = "it has knocked at the other relay")]
+fn a_device_that_is_served_does_not_knock_for_a_majority_that_nobody_has() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.prefer_relay(ann, relay(1));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(relay_of(&world, ann), Some(relay(1)));
+    let handshakes = world.meter_or_none(|packet| {
+        matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. })).into()
+    });
+    [0, 3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(handshakes.get(), 0, "it has knocked at the other relay");
 }
