@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{RelayId, Topic};
 
@@ -78,40 +78,41 @@ fn mail_is_not_witnessed_in_vain_while_there_is_no_majority() {
     );
 }
 
-/// How long an edit takes whose author comes back just behind a crowd of viewers.
-fn time_to_save_behind_viewers(is_editor_known: bool) -> Duration {
-    let mut world = World::new(1);
+/// How many of 96 viewers are answered before a device that subscribes just after them.
+fn viewers_ahead(has_edits: bool) -> usize {
+    // A turn then answers one subscription.
+    let mut world = crate::trimmed::world(1, |limits| limits.read_bytes_per_turn = 1024);
     let teams = Vec::from_iter((0..12).map(|_| team::<8>(&mut world)));
     let ([ann], group) = team(&mut world);
-    world.run_for(Duration::from_secs(10));
-    world.tamper(move |packet| {
-        if let Message::ToRelay(ToRelay::Request(Request::Subscribe { opening: Some(it), .. })) =
-            &mut packet.message
-        {
-            it.has_edits &= is_editor_known;
-        }
-        Fate::Deliver
+    world.devices().into_iter().for_each(|device| world.prefer_relay(device, relay(0)));
+    let viewers = Vec::from_iter(teams.iter().flat_map(|(team, group)| team.map(|viewer| (viewer, *group))));
+    viewers.iter().for_each(|(viewer, group)| world.close(*viewer, *group));
+    world.run_for(Duration::from_secs(30));
+    world.starve(relay(0), 0.02);
+    let [to_ann, to_viewers] = [true, false].map(|is_ann| {
+        world.meter(move |packet| {
+            let is_heads =
+                matches!(packet.message, Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), .. }));
+            usize::from(is_heads && (packet.to == ann.into()) == is_ann)
+        })
     });
-    teams.iter().for_each(|(team, group)| _ = world.set(team[0], *group, "lively", "1"));
-    world.run_for(Duration::from_secs(1));
-    world.pause(ann);
-    RelayId::ALL.into_iter().for_each(|relay| world.kill(relay));
-    world.run_for(Duration::from_secs(3));
-    for relay in RelayId::ALL {
-        world.starve(relay, 0.01);
-        world.start(relay);
+    viewers.iter().for_each(|(viewer, group)| world.open(*viewer, *group));
+    world.run_for(ms(50));
+    if has_edits {
+        world.set(ann, group, "typing", "1");
     }
-    world.run_for(Duration::from_secs(3));
-    world.resume(ann);
-    let (began, edit) = (world.now(), world.set(ann, group, "typing", "1"));
-    world.run_until("the edit is saved", |world| world.is_saved(edit));
-    world.now() - began
+    world.close(ann, group);
+    world.open(ann, group);
+    world.run_until("she is answered", |_| to_ann.get() > 0);
+    let ahead = to_viewers.get();
+    world.run_until("a viewer is answered", |_| to_viewers.get() > 0);
+    ahead
 }
 
 #[test]
 fn an_editor_does_not_wait_behind_the_subscriptions_of_viewers() {
-    let [known, unknown] = [true, false].map(time_to_save_behind_viewers);
-    assert!(known * 3 < unknown * 2, "it took {known:?}, and {unknown:?} in line with the viewers");
+    let [editor, viewer] = [true, false].map(viewers_ahead);
+    assert!(3 * editor < viewer, "{editor} were ahead of an editor, and {viewer} of a viewer");
 }
 
 #[test]
