@@ -36,9 +36,9 @@ async function dialsOf(name: string, seconds: number, answer: (socket: Socket) =
 
 test('a device in Node.js comes back no sooner than a 503 has said', async () => {
   const answer = 'HTTP/1.1 503 Service Unavailable\r\nRetry-After: 30\r\nContent-Length: 0\r\n\r\n';
-  const dials = await dialsOf('turned-away', 6, (socket) => socket.end(answer));
-  // A node that has turned it away while it was idle is asked once more.
-  assert.ok(dials.length >= 5 && dials.length <= 10, `it dialled at ${dials.join()}`);
+  const dials = await dialsOf('turned-away', 10, (socket) => socket.end(answer));
+  // Each node is asked for each need: by an idle device, with a board open, and with edits.
+  assert.ok(dials.length >= 5 && dials.length <= 15, `it dialled at ${dials.join()}`);
 });
 
 // Firefox delays each dial to an address by half as long again for each that has failed, up to a minute.
