@@ -67,7 +67,6 @@ fn an_editor_finds_the_two_sound_relays_beyond_three_whose_disks_hang() {
 }
 
 #[test]
-#[should_panic(expected = "LeakToRemovedUser")]
 fn a_removal_shields_later_edits_although_its_admin_has_asked_to_leave() {
     let (mut world, mut history, [ann, bob, ..], board) = team();
     world.isolate(ann);

@@ -13,7 +13,8 @@ impl Group {
                 with_revocations && !revocation.is_of_code() && !revocation.disowns(&own.credential)
             }
             goal if goal.ends_writing(own.user()) => {
-                follows_own_end |= wish.intent.is_none() || self.is_leave_lodged;
+                follows_own_end |= (wish.intent.is_none() || self.is_leave_lodged)
+                    && self.hopeless_own_end(own.user()).is_none();
                 false
             }
             Goal::Invite { .. } => {

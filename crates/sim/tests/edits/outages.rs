@@ -252,6 +252,24 @@ fn a_device_leaves_a_dead_uplink_although_others_edits_arrive() {
 }
 
 #[test]
+fn a_device_leaves_one_of_two_relays_that_names_an_epoch_and_does_not_supply_it() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(ann);
+    world.commit(bob, group, Change::Rotate);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(secs(5));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(ann);
+    world.open(ann, group);
+    assert_saves_within(&mut world, ann, group, secs(20), "withheld");
+    assert_eq!(relay_of(&world, ann), Some(relay(1)));
+}
+
+#[test]
 fn an_answer_to_a_colleague_is_saved_promptly_after_a_one_way_cut() {
     for (seed, nodes) in [(0, 1), (1, 1), (2, 2), (3, 2), (4, 2)] {
         let mut world = World::with(Setup { owners: [nodes; 5], ..Setup::new(seed) });
