@@ -13,4 +13,4 @@ In each case the old session stays open until a better relay has answered, so a 
 
 **Cost.** A pong is one byte longer.
 
-**Tests.** The three that begin with `a_device_leaves` in `crates/sim/tests/edits/outages.rs`.
+**Tests.** The four that begin with `a_device_leaves` in `crates/sim/tests/edits/outages.rs`.
