@@ -346,6 +346,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Removal, revocation and consensus
 
+- **Partly open:** [A removal behind the last admin's leave shielded nothing](removal-behind-a-hopeless-leave.md)
 - [A replaced key and a deleted account's devices read the caller's later work](replaced-key-reads-later-work.md)
 - [A remover took lost connections for a lost majority](lost-connections-passed-for-no-majority.md)
 - [A power cut made a device forget a removal](power-cut-forgets-a-removal.md)

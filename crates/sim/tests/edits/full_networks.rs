@@ -48,9 +48,7 @@ fn devices_recover_from_full_networks_when_the_load_ends() {
     }
 }
 
-/// A known issue: devices give up sessions whose answers wait in the queue, and their next ones ask for the same again.
 #[test]
-#[should_panic(expected = "the backlog took")]
 fn a_tenfold_overload_clears_as_quickly_for_its_size() {
     for seed in 1..=8 {
         let (took, _) = overload(seed, 10);
