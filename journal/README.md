@@ -45,6 +45,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 
 ## Boards and snapshots
 
+- [A `board set` is an ordinary edit](a-set-is-an-ordinary-edit.md)
+- [Trimming without absent colleagues](trimming-without-absent-colleagues.md)
 - [A board is its updates](a-board-is-its-updates.md)
 - [Checking a Yjs update before any library sees it](checking-yjs-updates.md)
 - [Who confirms a snapshot when one writer works alone](who-confirms-a-snapshot.md)
@@ -303,6 +305,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [Where a run's time goes](where-a-runs-time-goes.md)
 - [The changed tests of 0.8](changed-tests-of-0.8.md)
 - [Checking the promises after the lanes](checking-the-promises-after-the-lanes.md)
+- [A simulator that finds the testers' bugs](teams-histories.md)
+- [The testers of 0.9](testers-of-0.9.md)
+- [The changed tests of 0.9](changed-tests-of-0.9.md)
 
 ## Trials with their code
 

@@ -28,6 +28,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A wait for the work so far could end before a version was listed](wait-ends-before-a-version-is-listed.md)
 - **Partly open:** [A viewer cannot hand in a saved edit that only it has](viewer-cannot-hand-in-an-edit.md)
 - [A power cut can take an edit that a device has shown](power-cut-takes-a-shown-edit.md)
+- **Open:** [A trim ends the week in which a removed device can fetch what a power cut took](trim-ends-the-refetch.md)
 - [`board set` exited with 0, and lost to a former writer's older value](record-set-loses-to-former-writer.md)
 - [`board set` took effect twice, and undid a later edit](set-applied-twice.md)
 - [With a full disk, an export overwrote a good one and exited with 0](manual-full-disk-export-overwrites.md)
@@ -133,7 +134,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 ## The command line
 
 - [A mistyped id of a further board made a new board](mistyped-id-makes-a-board.md)
-- **Open:** [A group under newer rules keeps the command line of 0.6 from revoking](new-group-stops-old-device-revoking.md)
+- [A group under newer rules kept the command line of 0.6 from revoking](new-group-stops-old-device-revoking.md)
 - [A user of 0.6 who had been away for a month could not revoke a device](month-away-cannot-revoke.md)
 - [`board versions` calls an automatic version `null`](automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](import-confirmed-too-soon.md)
@@ -537,6 +538,9 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Space and quotas
 
+- **Open:** [Erased data stays in relays' files](erased-data-stays-in-relays-files.md)
+- **Open:** [A full node erases no lapsed group, and nothing from its bucket](full-node-erases-nothing.md)
+- **Open:** [A trashed board cannot be purged while three relays are full](purge-waits-beside-full-relays.md)
 - **Open:** [Early renewals fill a small quota](early-renewals-fill-a-small-quota.md)
 - [One token admits any number of users](one-token-admits-any-number.md)
 - [Only the last 1,024 removed attachments were ever freed](data-only-1024-freed.md)

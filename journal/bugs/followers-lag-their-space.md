@@ -41,6 +41,13 @@ Release 0.9 [derives a follower's rights](../deriving-a-followers-rights.md), wh
 
 Until an admin's device is online, a leaver whose own device stays away can read the follower. Only an admin may remove a user, and the follower's rules cannot see the space. `a_leaver_is_out_of_the_board_although_no_admin_is_online` is expected to fail.
 
+Release 0.9 leaves these too. None has a test.
+
+- A follower on version 6 goes by [estimated rights](../deriving-a-followers-rights.md#beside-release-08).
+- A follower can have followers of its own. A change reaches them, but the first space's call waits only for its own followers, and hears of no failure further down.
+- An admin who joins the space while a follower is deleted [gets failures](follower-misreports-changes.md).
+- A title is in the space's index, and no later pass brings it over. So a renaming that was made offline stays on the old board.
+
 ## What held
 
 - Detaches that were killed at three moments, repeated from backups, or made with no majority, all gave one group with the attachment and the version.

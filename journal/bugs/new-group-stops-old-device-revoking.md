@@ -1,6 +1,6 @@
 # A group under newer rules keeps the command line of 0.6 from revoking
 
-**Found by** a model tester, before the release of 0.7.0. It is open.
+**Found by** a model tester, before the release of 0.7.0. It was never fixed, and ended when relays of 0.9 began to turn such devices away.
 
 **How it showed.** Once anyone had added the user to a group under version 5, `device revoke` of 0.6 exited with 1, asked for an upgrade and stored nothing. A device that had lately made a link code timed out in `sync` instead, and was told nothing.
 
