@@ -98,6 +98,13 @@ impl Board {
         self.shared().act(|state| Ok(state.device.supersede_postponed(self.id(), key)?))
     }
 
+    pub fn supersede_refused(&self, key: MapKey) -> Result<()> {
+        self.shared().act(|state| {
+            state.device.supersede_refused(self.id(), key);
+            Ok(())
+        })
+    }
+
     async fn refuse_postponed(&self, ready: &[Postponed], cause: &Error, until: Instant) -> Result<bool> {
         let (id, shared, mut found) = (self.id(), self.shared(), Vec::new());
         // A viewer's board shows which a copy of the device has made.

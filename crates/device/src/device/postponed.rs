@@ -138,6 +138,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (overtaken, due): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|it| it.is_overtaken(state, &board));
         self.mark_as_made(id, &board, &due, |change| due.iter().for_each(|it| it.edit.apply(change)))?;
+        due.iter().for_each(|it| self.supersede_refused(id, it.edit.map_key()));
         // An edit that is not needed, or a deletion that finds nothing, may rest on another's unsaved edit.
         if due.len() < ready.len() || due.iter().any(|it| it.edit.value.is_none()) {
             self.apply_difference(id, None)?;
@@ -157,6 +158,12 @@ impl<S: Store, D: Document> Device<S, D> {
             self.forget_postponed(id, std::slice::from_ref(old));
         }
         Ok(old)
+    }
+
+    /// The device has edited the key again. An export would put an earlier postponed value that was refused on top.
+    pub fn supersede_refused(&mut self, id: BoardId, key: MapKey) {
+        self.outbox.drop_requests(&mut self.core.context.rows, id, hash_of(key));
+        self.core.context.rows.ticket();
     }
 
     /// For a device that cannot read the board: asks whether a copy of it has made these. Returns what to
@@ -207,7 +214,7 @@ impl<S: Store, D: Document> Device<S, D> {
             if let ((), Some(update)) =
                 self.draft_of(id, with_refused.clone())?.edit(|change| it.edit.apply(change))
             {
-                let key = Hash::of("tessellate postponed key", &(&it.edit.map, &it.edit.key));
+                let key = hash_of(it.edit.map_key());
                 let request = it.markers().next_back().map(|marker| Request { marker, key });
                 self.set_update_aside(id, update, may_be_saved, request);
             }
@@ -320,6 +327,10 @@ impl Postponed {
         let hashes = self.ids.iter().map(|id| Hash::of("tessellate postponed marker", id));
         hashes.map(|hash| StreamId(std::array::from_fn(|index| hash.0[index])))
     }
+}
+
+fn hash_of(MapKey { map, key }: MapKey) -> Hash {
+    Hash::of("tessellate postponed key", &(map, key))
 }
 
 fn value_of(board: &YrsDocument, MapKey { map, key }: MapKey) -> Option<Out> {

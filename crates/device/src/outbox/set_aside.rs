@@ -190,11 +190,27 @@ impl Outbox {
     }
 
     pub fn drop_stranded<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, key: &str) {
+        self.drop_where(rows, board, |edit| edit.stranded.as_ref().is_some_and(|it| it.key == key));
+    }
+
+    /// All that stand for postponed edits of this [`Request::key`]. No other refused edit builds on those.
+    #[cfg(feature = "yrs")]
+    pub fn drop_requests<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, key: Hash) {
+        self.drop_where(rows, board, |edit| edit.request.is_some_and(|it| it.key == key));
+    }
+
+    fn drop_where<S: Store>(
+        &mut self,
+        rows: &mut Rows<S>,
+        board: BoardId,
+        goes: impl Fn(&RefusedEdit) -> bool,
+    ) {
         let Some(aside) = self.set_aside.get_mut(&board) else { return };
         for (topic, row, edit) in rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)) {
-            if edit.stranded.as_ref().is_some_and(|stranded| stranded.key == key) {
+            if goes(&edit) {
                 rows.delete(Table::Refused.numbered(topic, row));
                 aside.edits -= edit.outstanding();
+                aside.may_be_saved -= if edit.may_be_saved { edit.outstanding() } else { 0 };
             }
         }
     }

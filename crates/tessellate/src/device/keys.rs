@@ -53,6 +53,7 @@ pub async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow
         }
         made = make()?;
     }
+    board.supersede_refused(edit.map_key())?;
     confirm_saved(session, &board, made).await?;
     if is_informed { Ok(()) } else { confirm_shown(session, &board, &edit).await }
 }

@@ -128,6 +128,56 @@ fn both_exports_show_a_refused_value_whatever_is_set_later() {
 }
 
 #[test]
+fn a_refused_value_replaces_no_later_edit_of_its_own_device() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (group, file) = (alice.group_with(&[&bob]), relays.path("export").display().to_string());
+    bob.board(&group);
+    let keys = ["left", "postponed", "set", "unset"];
+    keys.iter().for_each(|key| alice.set(&group, key, "hers"));
+    relays.kill(0..5);
+    keys.iter().for_each(|key| set_offline(&bob, &group, key, "stale"));
+    relays.restart(0..5);
+    bob.refused(&["sync"], "was not made");
+    bob.set(&group, "set", "later");
+    bob.ok(&["board", "unset", &group, "unset"]);
+    relays.kill(0..5);
+    set_offline(&bob, &group, "postponed", "later");
+    relays.restart(0..5);
+    bob.refused(&["sync"], "not all of this device's work is saved");
+
+    let wanted = json!({ "left": "stale", "postponed": "later", "set": "later" });
+    assert_eq!(bob.ok(&["board", "export", &group]), wanted.to_string());
+    bob.ok(&["board", "export", &group, "--yjs", "--with-refused", "--output", &file]);
+    bob.ok(&["board", "import", &group, &file]);
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group), wanted);
+}
+
+#[test]
+#[should_panic(expected = "the export has the earlier value")]
+fn nor_does_a_refused_value_that_one_relay_had_passed_on() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    relays.wait_until_repaired();
+    relays.kill(1..5);
+    bob.run(&["board", "set", &group, "key", "stale", "--timeout", "8"]).expect(3);
+    relays.kill(0..1);
+    relays.restart(1..5);
+    alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
+    bob.refused(&["sync"], "refused");
+    alice.ok(&["group", "role", &group, &bob.user, "editor"]);
+    bob.set(&group, "key", "later");
+    assert_eq!(
+        bob.ok(&["board", "export", &group]),
+        r#"{"key":"later"}"#,
+        "the export has the earlier value"
+    );
+}
+
+#[test]
 fn an_offline_edit_fills_a_key_whose_unread_value_was_deleted() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
