@@ -13,6 +13,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [Restored relays erased a group that its owner had brought back](restored-relays-erase-an-undeleted-group.md)
 - [A long-lived board of the Rust SDK still ran out of Yjs's clock](revert-took-the-clock-fix.md)
 - [A refused `board set` vanished from every export](refused-set-vanishes-from-exports.md)
+- **Partly open:** [A refused `board set` replaced its own device's later value](refused-set-replaces-a-later-own-value.md)
 - [A named version that a quota refused was dropped in silence](refused-version-is-dropped-in-silence.md)
 - [Two kinds of refused edit ended with the page](refused-edits-that-nothing-keeps.md)
 - [Commands edited a detached board's old copy in vain](set-on-an-old-copy.md)
@@ -135,6 +136,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 - [A mistyped id of a further board made a new board](mistyped-id-makes-a-board.md)
 - [A group under newer rules kept the command line of 0.6 from revoking](new-group-stops-old-device-revoking.md)
+- **Open:** [A sign-in with 0.8 waits for a member, and does not ask for an upgrade](old-sign-in-waits-at-a-bound-group.md)
 - [A user of 0.6 who had been away for a month could not revoke a device](month-away-cannot-revoke.md)
 - [`board versions` calls an automatic version `null`](automatic-version-is-listed-as-null.md)
 - [`board import` exited with 0 before all of it was saved](import-confirmed-too-soon.md)
