@@ -296,6 +296,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 - [The cases of 0.6, played on 0.7](cases-of-0.6-on-0.7.md)
 - [The last testers of 0.7](last-testers-of-0.7.md)
 - [The final testers of 0.7](final-testers-of-0.7.md)
+- [Faults after the fixes of 0.9](faults-after-the-fixes-of-0.9.md)
 - [What became of the narrowed promises and checks](what-became-of-the-narrowings.md)
 - [CI in lanes](ci-in-lanes.md)
 - [Separate generators in the simulator](separate-generators.md)

@@ -349,6 +349,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Removal, revocation and consensus
 
+- **Open:** [A remover's edit leaks as its device leaves the small side of a split](old-denials-end-a-removers-wait.md)
+- **Open:** [A device that returns during a split calls itself cut off at once](old-misses-pass-for-a-lost-majority.md)
 - **Partly open:** [A removal behind the last admin's leave shielded nothing](removal-behind-a-hopeless-leave.md)
 - [A replaced key and a deleted account's devices read the caller's later work](replaced-key-reads-later-work.md)
 - [A remover took lost connections for a lost majority](lost-connections-passed-for-no-majority.md)
@@ -461,6 +463,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A remover saved nothing while a needed disk hung](remover-waits-for-hung-disks.md)
 - [A remover's edits waited 7 s while three relays were frozen](remover-waits-for-frozen-relays.md)
 - [With full storage, a removal stopped every later edit](full-store-and-a-removal-stop-edits.md)
+- **Open:** [A cell without a majority keeps a new device out of healthy groups](stuck-seats-hold-up-a-sign-in.md)
+- **Open:** [Changes take longer beside three slow disks than beside five](changes-crawl-beside-three-slow-disks.md)
 - [One cell's outage blocked groups in another](one-cell-blocks-another.md)
 - [A device stayed at a relay that could not save its edits](device-stays-where-it-cannot-save.md)
 - [An edit that built on a colleague's waited after a one-way cut](answer-waits-after-a-one-way-cut.md)
