@@ -51,6 +51,9 @@ pub(crate) struct Job {
     /// The device has written to the old board since it was copied.
     #[serde(skip)]
     pub needs_another_pass: bool,
+    /// The device's own detach has lost to another. That stays its outcome, however this job ends.
+    #[serde(skip)]
+    pub follows_lost_detach: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

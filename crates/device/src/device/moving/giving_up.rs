@@ -1,7 +1,7 @@
 //! What becomes of the new group when a detach fails.
 //!
-//! Colleagues list it before the space names it, so it is deleted only if it holds nothing of its own. They are made
-//! viewers before the last look, or one could save an edit while the deletion is on its way.
+//! Colleagues list it before the space names it, so it is deleted only if it has no work or member of its own. They are
+//! made viewers before the last look, or one could save an edit while the deletion is on its way.
 
 use tessellate_wire::{BoardId, GroupId};
 
@@ -59,9 +59,12 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn changes_to_give_up(&mut self, old: BoardId, to: GroupId, detaching: &Detaching) -> Vec<Change> {
-        let (own, is_needed) = (self.user(), self.holds_own_work(old, to));
-        let members = self.core.membership.members(&mut self.core.context, to).into_iter();
-        let changes = members.filter(|it| it.user != own && !it.is_owner).filter_map(|it| {
+        let mut others = self.core.membership.members(&mut self.core.context, to);
+        others.retain(|it| it.user != self.user() && !it.is_owner);
+        // A backup may give up a detach whose group users have long since made their own.
+        let is_shared = others.iter().any(|it| !detaching.members.contains_key(&it.user));
+        let is_needed = is_shared || self.holds_own_work(old, to);
+        let changes = others.into_iter().filter_map(|it| {
             let role = if is_needed { it.role.max(*detaching.members.get(&it.user)?) } else { Role::Viewer };
             (role != it.role).then_some(Change::SetRole { user: it.user, role })
         });

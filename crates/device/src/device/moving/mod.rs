@@ -224,12 +224,19 @@ impl<S: Store, D: Document> Device<S, D> {
             Some(why) => {
                 _ = context.moves.failures.entry(old).or_insert(membership::Error::Refused(why).into())
             }
+            None if job.follows_lost_detach => {}
             None => _ = context.moves.failures.remove(&old),
         }
         context.moves.jobs.remove(&old);
         match is_parked {
             true => context.moves.park(&mut context.rows, old),
             false => context.rows.delete(Table::Moving.of_board(old)),
+        }
+        // Its passes went to a group that the space has not named.
+        if job.detaching.is_some() && !is_parked && self.has_living_copy(old) {
+            let context = &mut self.core.context;
+            context.moves.carry(&mut context.rows, old);
+            context.moves.jobs.get_mut(&old).expect("it has just been made").follows_lost_detach = true;
         }
         if self.check_unmoved(old).is_err() {
             // An open board is no longer writable.
