@@ -61,15 +61,19 @@ impl Group {
         let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
         let first_shutting_out =
             shutting_out.map(|(id, wish)| wish.asked_as(*id)).chain(context.first_unsent).min();
-        let hopeless = self.hopeless_own_end(own_user);
+        let (hopeless_until, mut follows_hopeless) = (self.own_end_is_hopeless_until(own_user), false);
         for (id, wish) in &self.wishes {
-            let is_held_back =
-                wish.goal.lane(own_user).filter(|_| Some(*id) != hopeless).is_some_and(|lane| {
+            earlier.extend((follows_hopeless && *id == hopeless_until).then_some(Lane::Everything));
+            let is_held_back = if *id < hopeless_until && wish.goal.ends_writing(own_user) {
+                std::mem::replace(&mut follows_hopeless, true) || !earlier.is_empty()
+            } else {
+                wish.goal.lane(own_user).is_some_and(|lane| {
                     let follows = earlier.contains(&Lane::Everything)
                         || lane == Lane::Everything && !earlier.is_empty();
                     !(earlier.insert(lane) || is_link_waiting && self.revokes_an_open_link(&wish.goal))
                         || follows
-                });
+                })
+            };
             // Signed any sooner, a new link would be ended by the removal that was asked before it.
             let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
             // And a text would be sealed with a key that the removed reader has.
@@ -202,18 +206,20 @@ impl Group {
     }
 
     /// The last admin's leave or demotion will be refused. So the removals that follow it need not wait, as it does, for
-    /// the edits that they are to shield. Nothing else may overtake it that could change its outcome.
-    pub(super) fn hopeless_own_end(&self, own_user: UserId) -> Option<u64> {
-        let mut wishes = self.wishes.iter();
-        let (id, _) = wishes.next().filter(|(_, first)| first.goal.ends_writing(own_user))?;
-        let is_harmless = |goal: &Goal| match goal.lane(own_user) {
-            Some(Lane::Everything) => false,
-            Some(Lane::User(_) | Lane::Invites) => goal.shuts_out_a_reader(),
+    /// the edits that they are to shield. Returns the first wish that could change that outcome, and so must wait.
+    pub(super) fn own_end_is_hopeless_until(&self, own_user: UserId) -> u64 {
+        let is_harmless = |goal: &Goal| match (goal, goal.lane(own_user)) {
+            (_, Some(Lane::Everything)) => goal.ends_writing(own_user),
+            (Goal::Add { role, .. } | Goal::Act(Action::SetRole { role, .. }), _) => *role < Role::Admin,
+            (_, Some(Lane::User(_) | Lane::Invites)) => goal.shuts_out_a_reader(),
             _ => true,
         };
-        let users = self.replica.as_ref()?.member.roster().users();
-        let is_last = users.filter(|(_, role)| *role == Role::Admin).map(|(user, _)| user).eq([own_user]);
-        (is_last && wishes.all(|(_, later)| is_harmless(&later.goal))).then_some(*id)
+        let is_ending = self.wishes.values().any(|wish| wish.goal.ends_writing(own_user));
+        let users = self.replica.iter().filter(|_| is_ending).flat_map(|it| it.member.roster().users());
+        if !users.filter(|(_, role)| *role == Role::Admin).map(|(user, _)| user).eq([own_user]) {
+            return 0;
+        }
+        self.wishes.iter().find(|(_, wish)| !is_harmless(&wish.goal)).map_or(u64::MAX, |(id, _)| *id)
     }
 
     /// Whether the wish waits for the directory of a user whose removal follows it. Edits wait for that removal.
