@@ -73,6 +73,8 @@ At 97a84eb2, 12 of the seeds 2000 to 2299 failed. None lost a value or a file. O
 | 2041 | A removed user reads an edit. | Its remover had asked for its own removal before. |
 | 2024, 2030, 2072, 2153, 2167 and two more | An edit takes 6 to 16 s. | Three disks hang in those five. |
 
+Since then [2099](bugs/lost-detach-leaves-its-edits.md), [2107](bugs/backup-deletes-a-shared-copy.md) and [2041](bugs/removal-behind-a-hopeless-leave.md) are fixed, and [2067](bugs/late-version-stays-on-the-old-board.md) is traced. Of the seeds 2000 to 2399, 14 failed before those fixes and 11 after. In 2115, which nobody has traced, an edit takes 41 s beside two sound relays.
+
 A wrong objection (seed 950012831 of the usual kind, at e94c237c) came in the very turn in which its device entered an epoch with a removal. An audit that began before the removal may be the cause, since nothing cancels it then.
 
 ## The private loops

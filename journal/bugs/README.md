@@ -841,6 +841,9 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - **Partly open:** [The purge of a detached board erased saved work that had not moved](purge-erases-what-has-not-moved.md)
 - [A detach lost versions, or closed them to their authors](detach-loses-versions.md)
 - [A detach that was given up deleted colleagues' saved work, and said nothing](failed-detach-deletes-saved-work.md)
+- [An admin whose detach lost a race left its edits on the old board](lost-detach-leaves-its-edits.md)
+- [A backup of a failed detach deleted a group that users had shared since](backup-deletes-a-shared-copy.md)
+- **Open:** [A version that is saved on a moved board can stay there](late-version-stays-on-the-old-board.md)
 - [A file that was removed offline stayed readable on the detached board](removed-file-stays-on-the-detached-board.md)
 - [`untrash` succeeded and did nothing](untrash-succeeds-in-vain.md)
 - [Beside two relays, a detach made every edit of its space time out](waiting-move-holds-up-edits.md)

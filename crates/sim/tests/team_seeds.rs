@@ -1,6 +1,7 @@
 //! Teams' histories. `tessellate-lab sim --teams` plays more, and excuses nothing.
 
 use rayon::prelude::*;
+use tessellate_device::Error;
 use tessellate_device::membership::{Asked, Change, Role};
 use tessellate_sim::{Ask, Dev, Finding, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
 use tessellate_wire::{BoardId, GroupId};
@@ -9,9 +10,7 @@ use tessellate_wire::{BoardId, GroupId};
 fn is_known(finding: &Finding) -> bool {
     match finding.harm {
         Harm::BackupRepeatsChange | Harm::LeakToRemovedUser | Harm::LateEdit => true,
-        Harm::LostValue | Harm::LostFile => finding.what.starts_with("nobody has asked to delete"),
         Harm::LostVersion => !finding.what.starts_with("its board was purged"),
-        Harm::RemovalDoesNotHold => finding.what.starts_with("its user is back in the board's group"),
         _ => false,
     }
 }
@@ -138,5 +137,109 @@ fn a_detach_does_not_undo_a_removal_from_its_half_made_group() {
     history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
     let (own, user) = (await_members_of_new_group(&mut world, ann, board.group), world.user(bob));
     history.ask(&mut world, ann, Ask::Change(own, Change::Remove { user }));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+fn an_admin_whose_detach_loses_a_race_takes_its_edits_to_the_winners_board() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    let user = world.user(bob);
+    history.ask(&mut world, ann, Ask::Change(board.group, Change::SetRole { user, role: Role::Admin }));
+    history.write(&mut world, bob, board);
+    history.pass(&mut world, ms(3_000));
+    assert!(history.ask(&mut world, bob, Ask::Detach(board, None)));
+    world.run_until("its group is made", |world| world.device(bob).membership().groups().count() == 2);
+    world.isolate(bob);
+    history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor)));
+    history.pass(&mut world, ms(10_000));
+    history.write(&mut world, bob, board);
+    history.assert_sound(&mut world);
+    let winner = world.device(ann).moved_to(board).unwrap();
+    assert_eq!(world.device(bob).detached_to(board), Err(Error::Moved(winner)));
+}
+
+#[test]
+fn a_backup_of_a_failed_detach_does_not_delete_a_group_that_has_been_shared_since() {
+    let (mut world, mut history, [ann, bob, ..], board) = team();
+    let (space, [owner, user]) = (board.group, [ann, bob].map(|device| world.user(device)));
+    history.ask(&mut world, ann, Ask::Change(space, Change::SetOwner { user: owner }));
+    history.write(&mut world, ann, board);
+    history.pass(&mut world, ms(3_000));
+    assert!(history.ask(&mut world, ann, Ask::Detach(board, None)));
+    world.run_until("its group is begun", |world| world.device(ann).membership().groups().count() == 2);
+    history.back_up(&mut world, ann);
+    history.ask(&mut world, ann, Ask::Change(space, Change::Delete));
+    history.pass(&mut world, ms(10_000));
+    let own = world.device(ann).membership().groups().map(|it| it.group).find(|it| *it != space).unwrap();
+    world.commit(ann, own, Change::Add { users: vec![user], role: Role::Editor });
+    world.commit(ann, space, Change::Undelete);
+    history.ask(&mut world, ann, Ask::Detach(board, None));
+    history.assert_sound(&mut world);
+}
+
+#[test]
+fn a_removal_shields_later_edits_although_an_add_waits_between_it_and_its_admins_own_removal() {
+    let (mut world, mut history, [ann, bob, _, dan], board) = team();
+    let [own, user, newcomer] = [ann, bob, dan].map(|device| world.user(device));
+    world.isolate(ann);
+    let add = Change::Add { users: vec![newcomer], role: Role::Editor };
+    for change in [Change::Remove { user: own }, add, Change::Remove { user: own }, Change::Remove { user }] {
+        assert!(history.ask(&mut world, ann, Ask::Change(board.group, change)));
+    }
+    history.write(&mut world, ann, board);
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "LostVersion")]
+fn a_version_from_the_old_board_moves_although_a_guest_has_joined_the_new_one_before_its_author() {
+    let (mut world, mut history, [ann, _, _, dan], board) = team();
+    let [guest] = world.add_users();
+    history.write(&mut world, ann, board);
+    assert!(history.ask(&mut world, ann, Ask::Detach(board, Some(Role::Editor))));
+    history.pass(&mut world, ms(15_000));
+    let own = world.device(ann).moved_to(board).unwrap();
+    for (group, newcomer) in [(own, guest), (board.group, dan)] {
+        let add = Change::Add { users: vec![world.user(newcomer)], role: Role::Editor };
+        assert!(history.ask(&mut world, ann, Ask::Change(group, add)));
+        history.pass(&mut world, ms(15_000));
+    }
+    world.open(dan, board);
+    history.pass(&mut world, ms(3_000));
+    history.save_version(&mut world, dan, board);
+    history.assert_sound(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn so_does_one_although_a_colleague_is_added_to_the_space_again_before_it_has_moved() {
+    let (mut world, mut history, [ann, bob, cat, _], board) = team();
+    let user = world.user(cat);
+    history.write(&mut world, ann, board);
+    assert!(history.ask(&mut world, ann, Ask::Detach(board, None)));
+    history.pass(&mut world, ms(15_000));
+    let own = world.device(ann).moved_to(board).unwrap();
+    world.commit(ann, own, Change::Add { users: vec![world.user(bob), user], role: Role::Editor });
+    history.pass(&mut world, ms(5_000));
+    world.isolate(bob);
+    let version = world.act(bob, |core| core.save_version(board, PLAINTEXT)).unwrap().unwrap();
+    for change in [Change::Remove { user }, Change::Add { users: vec![user], role: Role::Editor }] {
+        world.commit(ann, board.group, change);
+    }
+    world.open(bob, own.first_board());
+    history.assert_sound(&mut world);
+    assert!(world.act(bob, |core| core.version(own.first_board(), version)).is_ok(), "it stays behind");
+}
+
+#[test]
+#[should_panic(expected = "LeakToRemovedUser")]
+fn a_removal_shields_later_edits_although_a_promotion_waits_between_it_and_its_admins_leave() {
+    let (mut world, mut history, [ann, bob, cat, _], board) = team();
+    world.isolate(ann);
+    let promotion = Change::SetRole { user: world.user(cat), role: Role::Admin };
+    for change in [Change::Leave, promotion, Change::Remove { user: world.user(bob) }] {
+        assert!(history.ask(&mut world, ann, Ask::Change(board.group, change)));
+    }
+    history.write(&mut world, ann, board);
     history.assert_sound(&mut world);
 }
