@@ -26,7 +26,7 @@ pub(crate) struct Seen {
     /// Bounds on the roles that it had before them.
     pub least: Option<Role>,
     pub most: Option<Role>,
-    /// Of the last.
+    /// Of the last that added or removed it, or else of the first.
     pub unix_s: u64,
     pub is_own: bool,
     pub links: Links,

@@ -29,7 +29,8 @@ pub(super) const NO_OFFBOARDING: &str = "the device has no record of an offboard
 pub(super) const OWNS_NOTHING: &str = "this user owns no group";
 pub(super) const ADDED_SINCE: &str =
     "the user was added, or the group got its owner, after this was asked; offboard again if it must go";
-pub(super) const DELETION_INTERRUPTED: &str = "the device stopped before the account had ended, so nothing was changed; ask again with the recovery key";
+pub(super) const DELETION_INTERRUPTED: &str =
+    "the device stopped before the account had ended; ask again with the recovery key";
 pub(super) const HAS_LAPSED: &str = "the group was deleted over 30 days ago, which cannot be taken back";
 /// This follows what cannot be done yet.
 pub(super) const NEEDS_TEAMS: &str = "only once the relays' operators have turned on the feature `teams`";

@@ -138,7 +138,10 @@ impl Group {
             let new = Seen { least, most, unix_s: header.unix_s, is_own: false, links, is_offboarded: false };
             let old = review.seen.get(&user).copied().unwrap_or(new);
             let (least, most) = (least.min(old.least), most.max(old.most));
-            review.seen.insert(user, Seen { least, most, is_own: old.is_own, ..new });
+            // A new role must not make the user's hiring look later than its removal from a follower.
+            let comes_or_goes = matches!(subject, Subject::Admission(_) | Subject::Removal(_));
+            let unix_s = if comes_or_goes { new.unix_s } else { old.unix_s };
+            review.seen.insert(user, Seen { least, most, unix_s, is_own: old.is_own, ..new });
         }
     }
 

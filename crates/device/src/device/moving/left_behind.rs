@@ -53,12 +53,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 true => self.is_in_version(old, blob),
                 false => !self.boards[&old].has_released(blob),
             };
-            if is_kept && !self.boards[&new].has_released(blob) {
+            if is_kept && !self.boards[&new].has_released(blob) && !to.has_arrived(Luggage::Attachment(blob))
+            {
                 left.uploads.push_back(Item::attachment(blob));
             }
         }
-        left.uploads
-            .retain(|item| !to.has_arrived(item.luggage()) && (is_last || !to.expects(item.luggage())));
+        left.uploads.retain(|item| is_last || !to.expects(item.luggage()));
         for (blob, is_removed) in to.noted_attachments() {
             let [is_gone_there, is_gone_here] = [old, new].map(|id| self.boards[&id].has_released(blob));
             // A snapshot of the old board keeps only the release.

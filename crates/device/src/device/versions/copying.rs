@@ -31,9 +31,14 @@ impl<S: Store, D: Document> Device<S, D> {
         let [there, here] = [old, new].map(|id| self.joinings(id));
         let (known, own, newest) = (self.catalogue(new), self.own_joining(new), self.core.epoch(new.group));
         let (mut left, first_seen) = (VersionsLeft::default(), self.own_joining(old));
-        let lacking = self.seen_versions(old).into_iter();
-        for (blob, entry) in lacking.filter(|(_, entry)| !known.has_arrived(Luggage::Version(entry.id))) {
+        let unseen = self.unseen_versions(new);
+        for (blob, entry) in self.seen_versions(old) {
             let sees = |joined: u64| blob.version_epoch() >= Some(joined);
+            // A copy that nobody there can see is of no use.
+            let is_needed_again = unseen.contains(&entry.id) && sees(first_seen);
+            if known.has_arrived(Luggage::Version(entry.id)) && !is_needed_again {
+                continue;
+            }
             let outsiders = here.iter().filter(|(user, _)| !there.get(user).copied().is_some_and(sees));
             let epoch = outsiders.map(|(_, joined)| joined.checked_sub(1)).fold(newest, Option::min);
             match epoch.filter(|epoch| *epoch >= own && sees(first_seen)) {
@@ -76,6 +81,13 @@ impl<S: Store, D: Document> Device<S, D> {
     fn seen_versions(&mut self, id: BoardId) -> Vec<(BlobId, Entry)> {
         let earliest = self.joinings(id).into_values().min().unwrap_or(0);
         self.versions_since(id, earliest)
+    }
+
+    /// Those whose only readers have left.
+    fn unseen_versions(&mut self, id: BoardId) -> BTreeSet<VersionId> {
+        let [all, seen] = [self.versions_since(id, 0), self.seen_versions(id)]
+            .map(|listed| BTreeSet::from_iter(listed.into_iter().map(|(_, entry)| entry.id)));
+        &all - &seen
     }
 
     fn joinings(&mut self, id: BoardId) -> Map<UserId, u64> {

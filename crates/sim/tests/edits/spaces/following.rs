@@ -76,6 +76,22 @@ fn a_user_who_was_removed_from_the_board_stays_out_whatever_its_role_in_the_spac
 }
 
 #[test]
+fn also_if_an_admin_who_was_away_reads_its_hiring_and_its_new_role_together() {
+    for setup in setups(56) {
+        let (mut world, [ann, cat, _], [space, own]) = with_follower(setup);
+        world.kill(cat);
+        let dan = add_member(&mut world, ann, space, 3, Role::Editor);
+        world.run_for(MINUTE);
+        world.commit(ann, own, remove(&world, dan));
+        world.run_for(MINUTE);
+        world.commit(ann, space, set_role(&world, dan, Role::Viewer));
+        world.start(cat);
+        world.run_for(MINUTE);
+        assert_eq!(role_in(&mut world, ann, own, dan), None, "it is back");
+    }
+}
+
+#[test]
 fn also_if_the_space_hires_it_again_until_an_admin_adds_it_to_the_board() {
     let (mut world, [ann, _, bob], [space, own]) = with_follower(Setup::new(41));
     world.commit(ann, own, remove(&world, bob));

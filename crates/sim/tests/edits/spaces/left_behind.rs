@@ -349,6 +349,44 @@ fn an_edit_that_is_saved_on_the_old_board_after_its_purge_was_signed_arrives_too
     assert_eq!(visit(&mut world, ann, new), ["first", "offline"], "the saved edit is gone");
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "nobody can purge it")]
+fn an_owner_who_was_never_on_a_deleted_board_can_purge_its_old_copy() {
+    let (mut world, [ann, bob], space, board) = with_board(38);
+    let own = detach(&mut world, ann, board, None);
+    world.commit(ann, own, Change::Delete);
+    world.commit(ann, space, Change::SetOwner { user: world.user(bob) });
+    world.run_for(MINUTE);
+    world.synced_list(bob, space);
+    assert_eq!(purge(&mut world, bob, board), Ok(()), "nobody can purge it");
+}
+
+/// Release 0.8 left many copies that only the detacher could see.
+#[test]
+fn a_purge_erases_no_version_whose_copy_nobody_can_see() {
+    for has_junior in [false, true] {
+        let (mut world, [ann, bob], space, board) = with_board(39);
+        let user = world.user(bob);
+        world.commit(ann, space, Change::SetRole { user, role: Role::Admin });
+        let version = save_version(&mut world, bob, board);
+        has_junior.then(|| add_member(&mut world, ann, space, 2, Role::Editor));
+        let new = detach(&mut world, ann, board, Some(Role::Editor)).first_board();
+        world.commit(ann, new.group, Change::Remove { user });
+        world.commit(ann, new.group, Change::Add { users: vec![user], role: Role::Admin });
+        world.run_for(MINUTE);
+        world.commit(bob, space, Change::Remove { user: world.user(ann) });
+        if has_junior {
+            assert_eq!(purge(&mut world, bob, board), Err(Code::Moved), "the version is lost");
+            answer(&mut world, bob, |core| Ok(core.open_version(board, version)?.then_some(()))).unwrap();
+            world.run_for(MINUTE);
+        }
+        assert_eq!(purge(&mut world, bob, board), Ok(()));
+        assert_eq!(versions(&mut world, bob, new), [version], "the version is lost");
+        assert!(answer(&mut world, bob, |core| core.version(new, version)).is_ok());
+    }
+}
+
 #[test]
 fn a_return_holds_up_no_leave() {
     let (mut world, [ann, bob], space, board) = with_board(37);
