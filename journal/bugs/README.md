@@ -840,6 +840,10 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A purge overtook a board's return from the trash](purge-overtakes-a-return.md)
 - **Partly open:** [The purge of a detached board erased saved work that had not moved](purge-erases-what-has-not-moved.md)
 - [A detach lost versions, or closed them to their authors](detach-loses-versions.md)
+- [A purge erased the last version that anyone could read](purge-trusts-a-closed-copy.md)
+- **Open:** [Nobody can purge the old copy of a detached board whose group is gone](old-copy-cannot-be-purged.md)
+- [An admin who had been away let a removed user back into a detached board](new-role-dates-a-hiring.md)
+- [Two things that 0.9 said about 0.8 were untrue](upgrade-misleads-about-half-done-work.md)
 - [A detach that was given up deleted colleagues' saved work, and said nothing](failed-detach-deletes-saved-work.md)
 - [An admin whose detach lost a race left its edits on the old board](lost-detach-leaves-its-edits.md)
 - [A backup of a failed detach deleted a group that users had shared since](backup-deletes-a-shared-copy.md)
