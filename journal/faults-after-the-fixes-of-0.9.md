@@ -27,3 +27,7 @@ None of 0.8's failures with offboarding, detaching or deleted accounts came back
 All 140 edits were saved in 14 mixes of dead, frozen, full, hung and slow relays. None of the 45 removers among them who had a majority leaked.
 All 120 sign-ins ended within 6.5 s, 24 at a time, although in four of five rounds a node of their relay was killed or frozen.
 A removal ended in 8 s behind an add or a revocation that waited for a cell without a majority.
+
+## A lead
+
+Devices came online during a split, with the large side 760 ms away by round trip. Most of their removals had not ended when the script was stopped after 100 s or more, on 0.9 and on 0.8. At 500 ms, all ended within 12 s. Nobody has traced that, or ruled out the script.

@@ -11,4 +11,4 @@
 | Three | 2.5 s | 24 to 64 s | 27 to 67 s |
 | Three | 3.5 s | Eight had not ended after 100 s. | Four had not. |
 
-The cause is not traced, and there is no test.
+Each figure is from one run, and runs vary. In four more with three relays at 2.5 s, the median was 11 to 44 s and one change took 84 s. The cause is not traced, and there is no test.
