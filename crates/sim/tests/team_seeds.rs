@@ -243,3 +243,33 @@ fn a_removal_shields_later_edits_although_a_promotion_waits_between_it_and_its_a
     history.write(&mut world, ann, board);
     history.assert_sound(&mut world);
 }
+
+fn add_while_being_promoted_from(role: Role) {
+    for delay in (0..1_200).step_by(100) {
+        let (mut world, mut history, [ann, bob, _, dan], board) = team();
+        let [user, newcomer] = [bob, dan].map(|device| world.user(device));
+        history.write(&mut world, bob, board);
+        history.pass(&mut world, ms(1_000));
+        history.erase(&mut world, bob, board);
+        history.pass(&mut world, ms(1_000));
+        history.ask(&mut world, ann, Ask::Change(board.group, Change::SetRole { user, role }));
+        history.pass(&mut world, ms(2_000));
+        history.ask(&mut world, ann, Ask::Change(board.group, Change::SetRole { user, role: Role::Admin }));
+        history.pass(&mut world, ms(delay));
+        let add = Change::Add { users: vec![newcomer], role: Role::Viewer };
+        history.ask(&mut world, bob, Ask::Change(board.group, add));
+        world.open(dan, board);
+        history.assert_sound(&mut world);
+    }
+}
+
+#[test]
+fn an_add_hides_deleted_content_although_its_editor_becomes_an_admin_only_after_asking() {
+    add_while_being_promoted_from(Role::Editor);
+}
+
+#[test]
+#[should_panic(expected = "LeakToNewcomer")]
+fn so_does_the_add_of_a_viewer_who_becomes_an_admin() {
+    add_while_being_promoted_from(Role::Viewer);
+}

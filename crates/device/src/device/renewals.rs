@@ -115,9 +115,10 @@ impl<S: Store, D: Document> Device<S, D> {
     fn advance_sharing(&mut self, id: BoardId) {
         self.erase_purged_titles_now(id);
         let (topic, now) = (Topic::Board(id), self.core.context.now());
-        // The group will refuse the change, or the board is one that measures load and has no content.
-        let is_needless =
-            !self.may_ask_as_admin(id.group) || self.outbox.light.contains(&id) || self.is_purged(id);
+        // An editor renews too, since it may be an admin by the time that the group judges its change.
+        let may_renew = matches!(self.core.standing(id.group), Standing::Creator | Standing::Writer);
+        // A board that measures load has no content.
+        let is_needless = !may_renew || self.outbox.light.contains(&id) || self.is_purged(id);
         let context = &mut self.core.context;
         // The change could not leave either. The next session's subscription leads back here.
         if context.link.relay().is_none() && !is_needless {

@@ -11,6 +11,7 @@ use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
 use crate::board::{can_present, has_exposed_residue, has_residue};
+use crate::context::Standing;
 use crate::device::backstage::{AT_ONCE, HURRIED_AT_ONCE};
 use crate::reading::listed::Listed;
 use crate::reading::lists::Lists;
@@ -39,7 +40,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.list_for_share(group);
             Share { wishes, until, boards: None }
         });
-        if !self.is_admin_of(group) {
+        if self.core.standing(group) != Standing::Writer {
             share.boards = Some(Vec::new());
         } else if share.boards.is_none() && self.is_listed_for_share(group) {
             (share.boards, share.until) = (Some(self.boards_to_renew(group)), until);
