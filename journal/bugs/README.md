@@ -352,6 +352,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - **Open:** [A remover's edit leaks as its device leaves the small side of a split](old-denials-end-a-removers-wait.md)
 - **Open:** [A device that returns during a split calls itself cut off at once](old-misses-pass-for-a-lost-majority.md)
 - **Partly open:** [A removal behind the last admin's leave shielded nothing](removal-behind-a-hopeless-leave.md)
+- **Partly open:** [An add that was asked for just before a promotion showed deleted content](add-before-a-promotion.md)
 - [A replaced key and a deleted account's devices read the caller's later work](replaced-key-reads-later-work.md)
 - [A remover took lost connections for a lost majority](lost-connections-passed-for-no-majority.md)
 - [A power cut made a device forget a removal](power-cut-forgets-a-removal.md)
