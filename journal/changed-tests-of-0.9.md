@@ -1,12 +1,12 @@
 # The changed tests of 0.9
 
-A model reviewer, who wrote none of the changes, read the diff of the existing tests and the simulator's checks from e94c237c to 16344766. It built and ran nothing, so every verdict comes from reading.
+A model reviewer, who wrote none of the changes, read the diff of the existing tests and the simulator's checks from e94c237c to bc2b836f. It built and ran nothing, so every verdict comes from reading.
 
 ## Weaker
 
 | Old test or check | What replaced it | Verdict |
 |---|---|---|
-| The seeded loops `moves_cross_edits_files_removals_and_faults` and `every_saved_edit_outlasts_deletions_and_an_offboarding` | [Teams' histories](teams-histories.md) | Neither loop was wrong, and neither had an excuse. The histories cover more, but `is_known` in `team_seeds.rs` excused whole kinds of harm, among them every leak to a removed user and a removal that does not hold on a detached board. The excuses outlived the bugs that they were written for, so a new bug of those kinds would have passed. |
+| The seeded loops `moves_cross_edits_files_removals_and_faults` and `every_saved_edit_outlasts_deletions_and_an_offboarding` | [Teams' histories](teams-histories.md) | Neither loop was wrong, and neither had an excuse. The histories cover more, but `is_known` in `team_seeds.rs` excused whole kinds of harm, among them every leak to a removed user and a removal that does not hold on a detached board. The excuses outlived the bugs that they were written for, so a new bug of those kinds would have passed. Those for lost values and files and for removals have since gone, so the two loops' own checks are kept. It still excuses every leak to a removed user, late edit and change that a backup repeats, and nearly every lost version. That is wider than the open bugs, and naming the failing seeds would mend it. |
 | The check that no group is taken from its owner | It excuses an owner who is deleting its account, or has given up any space that has a detached board. | The old check was wrong in both cases. The second excuse is wider than it need be, since it covers all of that owner's groups, and not only those detached from that space. |
 | The check of a remover's edits | It also excuses an edit after a minute, one beside witnesses that are not durable, and one within 200 ms of a majority's return. It counts 6 s of silence in place of three calls. | It follows [a deliberate change](every-doubt-has-an-end.md), and is as much weaker as the promise. The known issues name the minute. |
 | The expected failure `a_set_and_unset_beside_two_relays_leave_a_value_that_the_others_save_later` | A passing test in which the later value has the highest ordinary client id | It shows that a `set` [no longer always wins](a-set-is-an-ordinary-edit.md). The old script would still fail by chance, so the known issue has its line again. |
