@@ -220,7 +220,8 @@ impl Link {
     }
 
     pub fn is_leaving(&self, now: Time) -> bool {
-        self.session.as_ref().is_some_and(|session| session.is_stuck(now) || session.is_wrong(now))
+        let leaves = |it: &Session| it.is_stuck(now) && self.may_be_saved_promptly() || it.is_wrong(now);
+        self.session.as_ref().is_some_and(leaves)
     }
 
     /// If so, all that the relay had sent by then has arrived.

@@ -33,9 +33,18 @@ impl Link {
     /// only once an edit has waited for them.
     pub(super) fn lacks_signers(&self, now: Time) -> bool {
         let Some(session) = self.session.as_ref().filter(|_| self.is_editing(now)) else { return false };
-        let (own, unknown) = (&session.connection, RELAYS - self.reachable().len());
-        let lacks = |disks| !own.can_save(disks) && own.signers(disks).len() + unknown >= SAVED_RELAYS;
+        let own = &session.connection;
+        let lacks = |disks| !own.can_save(disks) && self.may_find_signers(own, disks);
         lacks(Disks::Any) || now < session.suffers_until && lacks(Disks::Quick)
+    }
+
+    /// Whether any two relays may have quick disks. If not, a move gains nothing.
+    pub(super) fn may_be_saved_promptly(&self) -> bool {
+        self.in_use().is_none_or(|own| self.may_find_signers(own, Disks::Quick))
+    }
+
+    fn may_find_signers(&self, own: &Connection, disks: Disks) -> bool {
+        own.signers(disks).len() + RELAYS - self.reachable().len() >= SAVED_RELAYS
     }
 
     /// Of a candidate that cannot save promptly. It is a gain only over a session that does still worse.

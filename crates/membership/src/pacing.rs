@@ -4,8 +4,9 @@
 //! and each late one is asked for again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
 
-use tessellate_wire::{GroupId, Time};
+use tessellate_wire::{Federation, GroupId, NodeId, RelayId, Time};
 
 use super::timers::PLACE_KEPT;
 
@@ -18,7 +19,8 @@ const COMMITS_PER_TURN: u32 = 2;
 pub(super) struct Pacing {
     /// Of changes to the user's devices, and of new groups.
     changes: Places,
-    seats: Places,
+    /// For each cell in which a seat is sought, so that one without a majority holds up no other.
+    seats: BTreeMap<NodeId, Places>,
     /// The time of the last turn in which commits were built, and how many.
     built: (Time, u32),
 }
@@ -32,8 +34,7 @@ struct Places {
 
 impl Default for Pacing {
     fn default() -> Pacing {
-        let places = |count| Places { count, started: BTreeMap::new(), waiting: BTreeSet::new() };
-        Pacing { changes: places(GROUPS_AT_ONCE), seats: places(FIRST_SEATS_AT_ONCE), built: (Time(0), 0) }
+        Pacing { changes: Places::new(GROUPS_AT_ONCE), seats: BTreeMap::new(), built: (Time(0), 0) }
     }
 }
 
@@ -48,25 +49,34 @@ impl Pacing {
     }
 
     /// The same for taking a seat. A group with an open board waits for no other.
-    pub fn may_seek(&mut self, group: GroupId, now: Time, has_open_board: bool) -> bool {
-        self.seats.take(group, now, has_open_board)
+    pub fn may_seek(
+        &mut self,
+        group: GroupId,
+        federation: &Federation,
+        now: Time,
+        has_open_board: bool,
+    ) -> bool {
+        let cell = self.seats.entry(federation.owner(RelayId::ALL[0], group.shard()));
+        cell.or_insert_with(|| Places::new(FIRST_SEATS_AT_ONCE)).take(group, now, has_open_board)
     }
 
     /// The group's relay has a queue, which more requests would only lengthen.
     pub fn note_queued(&mut self, group: GroupId, until: Time) {
-        if let Some(kept_until) = self.seats.started.get_mut(&group) {
-            (*kept_until, self.seats.count) = (until, FIRST_SEATS_AT_ONCE);
+        for seats in self.seats.values_mut() {
+            if let Some(kept_until) = seats.started.get_mut(&group) {
+                (*kept_until, seats.count) = (until, FIRST_SEATS_AT_ONCE);
+            }
         }
     }
 
     /// The device has its seat, or can do no more for it.
     pub fn end_seeking(&mut self, group: GroupId, was_queued: bool) {
-        let was_in_time = self.seats.give_up(group);
-        if self.seats.waiting.is_empty() && self.seats.started.is_empty() {
-            self.seats.count = FIRST_SEATS_AT_ONCE;
-        } else if was_in_time && !was_queued {
-            self.seats.count = GROUPS_AT_ONCE.min(self.seats.count + 1);
-        }
+        self.seats.retain(|_, seats| {
+            if seats.give_up(group) && !was_queued {
+                seats.count = GROUPS_AT_ONCE.min(seats.count + 1);
+            }
+            !(seats.waiting.is_empty() && seats.started.is_empty())
+        });
     }
 
     pub fn may_build(&self, now: Time) -> bool {
@@ -78,15 +88,21 @@ impl Pacing {
     }
 
     pub fn next(&mut self, now: Time, has_majority: bool) -> Option<GroupId> {
-        self.changes.next(now, has_majority).or_else(|| self.seats.next(now, has_majority))
+        once(&mut self.changes)
+            .chain(self.seats.values_mut())
+            .find_map(|places| places.next(now, has_majority))
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.changes.deadline().into_iter().chain(self.seats.deadline()).min()
+        once(&self.changes).chain(self.seats.values()).filter_map(Places::deadline).min()
     }
 }
 
 impl Places {
+    fn new(count: usize) -> Places {
+        Places { count, started: BTreeMap::new(), waiting: BTreeSet::new() }
+    }
+
     fn take(&mut self, group: GroupId, now: Time, goes_first: bool) -> bool {
         if self.started.len() < self.count || goes_first {
             self.started.entry(group).or_insert(now + PLACE_KEPT);

@@ -190,7 +190,10 @@ impl Core {
 
     #[wasm_bindgen(js_name = handleTurnedAway)]
     pub fn handle_turned_away(&mut self, connection: f64, retry_s: u16) {
-        self.device.handle_turned_away(ConnectionId(connection as u64), std::time::Duration::from_secs(retry_s.into()));
+        self.device.handle_turned_away(
+            ConnectionId(connection as u64),
+            std::time::Duration::from_secs(retry_s.into()),
+        );
     }
 
     #[wasm_bindgen(js_name = handleSynced)]

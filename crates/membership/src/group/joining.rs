@@ -109,7 +109,7 @@ impl Seeking {
     fn has_begun(&mut self, context: &mut Context, group: GroupId, has_link: bool) -> bool {
         if self.pace == Pace::Waiting && (has_link || context.account.secrets().next().is_some()) {
             let (now, is_open) = (context.host.clock().now, context.host.has_open_board(group));
-            if !context.pacing.may_seek(group, now, is_open) {
+            if !context.pacing.may_seek(group, context.host.federation(), now, is_open) {
                 return false;
             }
             self.pace = Pace::Begun;

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Enrolment, RecoveryKey};
-use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{GroupId, RelayId, encode};
+use tessellate_wire::{GroupId, RelayId, Shard, Topic, encode};
 
 use crate::support::{Membership, seconds};
 
@@ -166,6 +166,24 @@ fn a_device_that_signs_in_takes_the_seat_for_its_open_board_first() {
     assert!(world.run_within(seconds(60), |world| world.is_member(*device, open)));
     let seats = groups.iter().filter(|group| world.is_member(*device, **group)).count();
     assert!(seats < 10, "it has taken {seats} seats by then");
+}
+
+#[test]
+fn a_cell_without_a_majority_holds_up_no_seat_in_another() {
+    let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(1) });
+    let dead = [0, 1, 2].map(|seat| world.federation().owner(relay(seat), Shard(0)));
+    let is_sound = |world: &World, shard| world.federation().owner(relay(0), shard) != dead[0];
+    let mut users = loop {
+        let users = users(&mut world, 1, 60);
+        if is_sound(&world, Topic::Keys(world.user(users[0].device)).shard()) {
+            break users;
+        }
+    };
+    dead.into_iter().for_each(|node| world.kill(node));
+    users[0].groups.retain(|group| is_sound(&world, group.shard()));
+    assert!((20..40).contains(&users[0].groups.len()));
+    sign_in(&mut world, &mut users);
+    assert!(world.run_within(seconds(20), |world| are_in(world, &users)), "it lacks seats in the sound cell");
 }
 
 #[test]
