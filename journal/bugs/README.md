@@ -349,7 +349,7 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 
 ## Removal, revocation and consensus
 
-- **Open:** [A remover's edit leaks as its device leaves the small side of a split](old-denials-end-a-removers-wait.md)
+- [A remover's edit leaks as its device leaves the small side of a split](old-denials-end-a-removers-wait.md)
 - **Open:** [A device that returns during a split calls itself cut off at once](old-misses-pass-for-a-lost-majority.md)
 - **Partly open:** [A removal behind the last admin's leave shielded nothing](removal-behind-a-hopeless-leave.md)
 - **Partly open:** [An add that was asked for just before a promotion showed deleted content](add-before-a-promotion.md)
@@ -464,7 +464,8 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [A remover saved nothing while a needed disk hung](remover-waits-for-hung-disks.md)
 - [A remover's edits waited 7 s while three relays were frozen](remover-waits-for-frozen-relays.md)
 - [With full storage, a removal stopped every later edit](full-store-and-a-removal-stop-edits.md)
-- **Open:** [A cell without a majority keeps a new device out of healthy groups](stuck-seats-hold-up-a-sign-in.md)
+- [Edits waited for a move that could gain nothing](edits-wait-for-a-useless-move.md)
+- [A cell without a majority keeps a new device out of healthy groups](stuck-seats-hold-up-a-sign-in.md)
 - **Open:** [Changes take longer beside three slow disks than beside five](changes-crawl-beside-three-slow-disks.md)
 - [One cell's outage blocked groups in another](one-cell-blocks-another.md)
 - [A device stayed at a relay that could not save its edits](device-stays-where-it-cannot-save.md)

@@ -38,6 +38,8 @@ struct Silence {
     has_consulted: bool,
     has_timed_out: bool,
     is_denied: bool,
+    /// The own relay had no majority at the last look.
+    was_in_minority: bool,
 }
 
 impl RollCall {
@@ -57,6 +59,9 @@ impl RollCall {
         self.silence.take_if(|silence| has_slept || silence.is_broken(context, topic));
         if self.due <= now {
             self.due = context.allowing_for_link(self.planned);
+        }
+        if let Some(silence) = &mut self.silence {
+            silence.note_reach(context.link.reachable());
         }
         let is_due = self.due <= now;
         if is_due {
@@ -81,7 +86,8 @@ impl RollCall {
 
 impl Silence {
     fn new(first: Question, first_carrier: RelayId, since: Time) -> Silence {
-        let (calls, carried_twice_at, has_consulted, has_timed_out, is_denied) = Default::default();
+        let (calls, carried_twice_at, has_consulted, has_timed_out, is_denied, was_in_minority) =
+            Default::default();
         Silence {
             first,
             since,
@@ -91,12 +97,21 @@ impl Silence {
             has_consulted,
             has_timed_out,
             is_denied,
+            was_in_minority,
         }
     }
 
     fn note_call(&mut self, question: Question, through: RelayId) {
         self.calls.push_front((question, through));
         self.calls.truncate(CALLS_KEPT);
+    }
+
+    /// What the small side of a split has denied says nothing of a majority that the device has found since.
+    fn note_reach(&mut self, reachable: RelaySet) {
+        let is_in_minority = reachable.len() < MAJORITY;
+        if std::mem::replace(&mut self.was_in_minority, is_in_minority) && !is_in_minority {
+            self.calls.clear();
+        }
     }
 
     fn is_broken<S>(&self, context: &Context<S>, topic: Topic) -> bool {

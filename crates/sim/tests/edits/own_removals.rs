@@ -100,6 +100,25 @@ fn nor_does_a_revoked_device() {
 }
 
 #[test]
+fn nor_do_they_as_the_remover_leaves_the_small_side_of_a_split() {
+    for wait in (0..1500).step_by(100) {
+        let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(wait) });
+        let ([ann, eve], group) = team(&mut world);
+        move_to(&mut world, ann, relay(0));
+        world.run_for(Duration::from_secs(40));
+        for (near, far) in (0..2).flat_map(|near| (2..5).map(move |far| (near, far))) {
+            world.cut(relay(near), relay(far));
+        }
+        world.run_for(ms(wait));
+        let readable = count_readable(&mut world, ann, group);
+        let change = remove(&mut world, ann, group, eve);
+        world.set(ann, group, "secret", "1");
+        world.await_outcome(ann, change).unwrap();
+        assert_eq!(readable.get(), 0, "{wait} ms after the split");
+    }
+}
+
+#[test]
 fn nor_do_they_if_the_remover_first_meets_a_relay_that_is_cut_off() {
     let mut world = World::new(1);
     let ([ann, eve], group) = team(&mut world);
