@@ -220,7 +220,8 @@ test('a space says why its last admin cannot go, that its owner leaves none, and
   await ada.click('Add a device');
   const { page: phone } = await newBrowser(world);
   await signIn(phone, 'Ada', await ada.page.getByLabel('Device code').inputValue());
-  await phone.locator('article', { hasText: 'Design' }).getByRole('link').click();
+  // Until its list has loaded, a space's card leads to its first board.
+  await phone.locator('article.space', { hasText: 'Design' }).getByRole('link').click();
   await phone.getByRole('heading', { name: 'Boards', exact: true }).waitFor();
   await row(ada.page, 'Unused device code').waitFor({ state: 'detached' });
   await confirm(ada.page, 'Revoke');
