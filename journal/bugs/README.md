@@ -750,6 +750,11 @@ Those marked as open or partly open are among the [known issues](../../docs/know
 - [board show of a mistyped id printed an empty board](mistyped-board-shows-empty.md)
 - [Undo of a restore lost a colleague's changes](undo-of-a-restore-loses-work.md)
 - [Ctrl+Z after a restore deleted words, and Undo brought back only the shapes](undo-after-a-restore-deletes-words.md)
+- [Ctrl+Z in the notes took shapes off for good, and typing there ended their Redo](undo-in-the-notes-takes-shapes-off.md)
+- **Open:** [Undo of a restore brings back a change that its author has undone](undo-of-a-restore-revives-an-undone-change.md)
+- [`discardRefused()` erased subdocuments' edits that the export lacked](discard-erases-unexported-subdocuments.md)
+- **Open:** [With full storage, `space.flush()` waits for room](space-flush-waits-for-room.md)
+- **Open:** [A space's card leads to its first board until its list has loaded](space-card-leads-to-a-board.md)
 - [The app's pages did not show refused work as it changed](app-hides-refused-work.md)
 - [The app said several untrue things](app-says-untrue-things.md)
 

@@ -127,3 +127,54 @@ test('a user is told where its work is after a restore by someone else, which en
   assert.equal(await ada.page.getByText('has been restored').count(), 0);
   assert.equal(await bo.page.getByText(told).count(), 0);
 });
+
+/** Ada's restore has brought back a rectangle and left the notes alone, and Bo has changed that since. */
+async function withChangedRestoredShape() {
+  const { ada, bo } = await withVersionOf(world, (ada) => ada.draw('rectangle', [400, 200], [550, 300]));
+  await ada.page.mouse.click(800, 600);
+  await press(ada, 'Control+a', 'Delete');
+  await ada.seesShapes([]);
+  await agree([ada, bo]);
+  await restoreWholly(ada);
+  await bo.seesShapes(['rectangle']);
+  await drag(bo, [475, 200], [575, 260]);
+  await fill(bo, '#ffc9c9');
+  return { ada, bo };
+}
+
+test('Ctrl+Z in the notes leaves a restore of only shapes that the user has drawn after', async () => {
+  const { ada, bo } = await withChangedRestoredShape();
+  await ada.draw('diamond', [400, 450], [500, 550]);
+  const { shapes } = await agree([ada, bo]);
+  await ada.notes.focus();
+  await press(ada, 'Control+z');
+  await ada.type('word');
+  assert.deepEqual(await agree([ada, bo]), { shapes, notes: 'word' });
+});
+
+test('typing in the notes leaves the Redo of a restore’s shapes, with a colleague’s changes', async () => {
+  const { ada, bo } = await withChangedRestoredShape();
+  const { shapes } = await agree([ada, bo]);
+  await ada.notes.focus();
+  await press(ada, 'Control+z');
+  await bo.seesShapes([]);
+  await ada.type('word');
+  await ada.click('Redo');
+  assert.deepEqual(await agree([ada, bo]), { shapes, notes: 'word' });
+});
+
+const todo = 'a known issue';
+test('Undo of a restore leaves out a change that its author has undone meanwhile', { todo }, async () => {
+  const { ada, bo } = await withDraft();
+  await bo.draw('ellipse', [400, 200], [550, 300]);
+  await agree([ada, bo]);
+  bo.line.cut();
+  await restoreWholly(ada);
+  await drag(bo, [475, 200], [575, 260]);
+  await fill(bo, '#ffc9c9');
+  bo.line.mend();
+  await haveMoved([ada, bo]);
+  await bo.click('Undo');
+  await ada.click('Undo');
+  assert.equal((await agree([ada, bo])).shapes[0]?.backgroundColor, 'transparent');
+});

@@ -40,7 +40,7 @@ test('so does the outer awareness', { todo: 'a known issue' }, () => {
   assert.equal(hers.awareness.clientID, pageOf(hers).clientID);
 });
 
-test("the outer board gives and discards a subdocument's refused edits", async () => {
+test("the outer board gives a subdocument's refused edits, and its discard spares them, as its export lacks them", async () => {
   line.cut();
   pageOf(his).getText().insert(0, 'refused');
   await holds(() => his.saveState === 'local');
@@ -49,10 +49,12 @@ test("the outer board gives and discards a subdocument's refused edits", async (
   await holds(() => his.saveState === 'refused');
   his.doc.destroy();
   const again = new TessellateProvider(bob, board, new Y.Doc(), { subdocs: true });
+  await again.board.discardRefused();
   const copy = new Y.Doc();
   for (const edit of await again.board.refusedEdits()) Y.applyUpdate(copy, edit);
   assert.equal(copy.getText().toJSON(), 'refused');
-  await again.board.discardRefused();
+  await holds(() => again.doc.subdocs.size > 0 && again.providerOf(pageOf(again)));
+  await again.providerOf(pageOf(again))?.board.discardRefused();
   await holds(() => again.saveState === 'saved');
 });
 

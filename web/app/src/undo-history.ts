@@ -12,6 +12,8 @@ export type Direction = 'undo' | 'redo';
 /** The origin of this user's restores, each of which is a step of its own. */
 export const RESTORING = Symbol('restoring');
 
+const isBlank = (step: Step) => Y.equalDeleteSets(step.insertions, step.deletions);
+
 export class UndoHistory extends Y.UndoManager {
   /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
   private readonly takenBack = new Map<Step, Run[]>();
@@ -101,27 +103,27 @@ export class UndoHistory extends Y.UndoManager {
     if (!restore || !partner) return this.takeOneStep(direction);
     const steps = partner[`${direction}Stack`];
     const at = steps.findIndex((step) => partner.restores.get(step) === restore);
-    if (at >= 0) {
+    // Who takes back steps in one part does not mean a restore that left it alone and lies under later steps elsewhere.
+    const own = this.nextStep(direction);
+    if (at >= 0 && (this.isRestoreNext(direction) || (own && !isBlank(own)))) {
       steps.push(...steps.splice(at, 1));
       partner.takeOneStep(direction);
-    } else if (direction === 'redo') {
-      // A new step there has ended the Redo of that part.
-      this.clear(false, true);
     }
     return this.takeOneStep(direction);
   }
 
   /** A step that took back all that it made, as an escaped arrow does, is none to the user. */
   private nextIn(steps: Step[]): number {
-    return steps.findLastIndex(
-      (step) =>
-        !Y.equalDeleteSets(step.insertions, step.deletions) || (!!this.partner && this.restores.has(step)),
-    );
+    return steps.findLastIndex((step) => !isBlank(step) || (!!this.partner && this.restores.has(step)));
+  }
+
+  private nextStep(direction: Direction): Step | undefined {
+    const steps = this[`${direction}Stack`];
+    return steps[this.nextIn(steps)];
   }
 
   private nextRestore(direction: Direction): object | undefined {
-    const steps = this[`${direction}Stack`];
-    const step = steps[this.nextIn(steps)];
+    const step = this.nextStep(direction);
     return step && this.restores.get(step);
   }
 

@@ -183,7 +183,10 @@ export class Board extends Group {
     return this.client.tab.call('recoverBoard', this.id);
   }
 
-  /** Erases this device's refused edits and attachments, with those of its synced subdocuments, which ends the state `refused`. */
+  /**
+   * Erases this device's refused edits and attachments, which ends the state `refused`. A synced subdocument keeps its
+   * own, which this board's export lacks, until they are discarded on its board or in the space.
+   */
   discardRefused(): Promise<void> {
     return this.client.tab.call('discardRefused', this.id);
   }

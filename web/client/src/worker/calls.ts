@@ -226,7 +226,8 @@ export function makeCalls(
       openBoard(board).keepStranded(key, contents),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
-    discardRefused: (board: BoardId) => discardRefused(withSubdocuments(board), once),
+    /** Only what the board's export has, which is one document. */
+    discardRefused: (board: BoardId) => discardRefused([board], once),
 
     addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
       const add = async () => {
