@@ -16,6 +16,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](bugs/READ
 | Where does the time go? | [Forward first](forwarding.md), [what an edit costs](what-an-edit-costs.md), [the last runs of 0.8](the-last-runs-of-0.8.md) |
 | How do we know? | [What the simulator taught us](simulator.md) |
 
+Release 0.9 [runs beside 0.8 alone](running-beside-0.8.md).
+
 ## Where it began
 
 - [What limits filament, and how this design avoids it](what-limits-filament.md)

@@ -41,3 +41,8 @@ A model reviewer, who wrote none of the changes, read the diff of the existing t
 
 Five more expected failures only lost their marks: three about detached boards' members, the tenfold overload, and “such a key gets no successor”.
 The other changes add tests, move helpers, or follow a renamed call.
+
+## Later changes
+
+- The test of a revoked browser in `app-spaces.test.ts` now waits for a space's list before it follows its card. A second model confirmed that no assertion is weaker.
+- In `subdocument-work-node.test.ts` the outer discard must now spare a subdocument's refused edit, since the old test demanded a loss. A second model read it, and found that it still demands the edit and the state `saved`.

@@ -80,3 +80,8 @@ A wrong objection (seed 950012831 of the usual kind, at e94c237c) came in the ve
 ## The private loops
 
 The loops of owners and of detaching are deleted. The loops of the trash and of versions stay, since they check what a history does not: large files in buckets, equal lists, restores, and thinning over days.
+
+## Backups that repeat a change
+
+These seeds failed near commit 0139edca, and none is traced. In 2065 a backup seats an offboarding's successor, and in 2241 it carries out a refused add. In 3200 a refused naming of an owner takes effect, and in 3295 a finished offboarding removes a user. Seed 3164 repeats a change too.
+Of seeds 2000..2400, 11 failed then, and of 3000..3500, 12. About 2% had an edit that was late beside two sound relays, by up to 41 s.
