@@ -46,3 +46,5 @@ The other changes add tests, move helpers, or follow a renamed call.
 
 - The test of a revoked browser in `app-spaces.test.ts` now waits for a space's list before it follows its card. A second model confirmed that no assertion is weaker.
 - In `subdocument-work-node.test.ts` the outer discard must now spare a subdocument's refused edit, since the old test demanded a loss. A second model read it, and found that it still demands the edit and the state `saved`.
+- In `secrets.test.ts` a recovery key that never took effect is now refused at the first step, with the same words and no new key shown. The old test expected the late refusal that was a known issue.
+- `is_known` in `team_seeds.rs` now excuses only the late edit of seed 41, which is all that CI's seeds still find.

@@ -33,11 +33,15 @@ async function newOwner(name: string) {
   return { page, line, key, link };
 }
 
-async function showNextKey(page: Page, key: string): Promise<string> {
+async function askForNextKey(page: Page, key: string): Promise<void> {
   await button(page, 'Your devices').click();
   await page.getByText('Recovery key', { exact: true }).click();
   await page.getByLabel('Your recovery key').fill(key);
   await button(page, 'Replace').click();
+}
+
+async function showNextKey(page: Page, key: string): Promise<string> {
+  await askForNextKey(page, key);
   return page.getByLabel('New recovery key').inputValue();
 }
 
@@ -51,9 +55,9 @@ test('a new recovery key that has not taken effect is not called replaced', asyn
   await signIn(other, 'Ada', key);
   await sees(other, 'Board of Ada');
 
-  await showNextKey(other, next);
-  await button(other, 'Use the new key').click();
+  await askForNextKey(other, next);
   await sees(other, 'That recovery key has not taken effect. Use the one that you had before it.');
+  assert.equal(await other.getByLabel('New recovery key').count(), 0);
   for (const one of [page, other]) await one.close();
 });
 

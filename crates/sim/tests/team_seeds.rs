@@ -6,20 +6,16 @@ use tessellate_device::membership::{Asked, Change, Role};
 use tessellate_sim::{Ask, Dev, Finding, Harm, History, PLAINTEXT, World, ms, relay, run_team_seed};
 use tessellate_wire::{BoardId, GroupId};
 
-/// Open bugs cause these, and each has a script below that is expected to fail.
-fn is_known(finding: &Finding) -> bool {
-    match finding.harm {
-        Harm::BackupRepeatsChange | Harm::LeakToRemovedUser | Harm::LateEdit => true,
-        Harm::LostVersion => !finding.what.starts_with("its board was purged"),
-        _ => false,
-    }
+/// An open bug, which the known issues list: edits are late beside hung disks.
+fn is_known(seed: u64, finding: &Finding) -> bool {
+    seed == 41 && finding.harm == Harm::LateEdit
 }
 
 #[test]
 fn no_history_does_any_other_harm() {
     let play = |seed| run_team_seed(seed, false).into_iter().map(move |finding| (seed, finding));
     let findings = (0..48).into_par_iter().flat_map_iter(play);
-    assert_eq!(findings.filter(|(_, finding)| !is_known(finding)).collect::<Vec<_>>(), []);
+    assert_eq!(findings.filter(|(seed, finding)| !is_known(*seed, finding)).collect::<Vec<_>>(), []);
 }
 
 #[test]
